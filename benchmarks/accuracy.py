@@ -22,16 +22,16 @@ import torch
 
 from duotrain.config.job import Job
 from duotrain.config.job_file import load_job
-from duotrain.data.synthetic import write_synthetic
+from duotrain.data.synthetic.generator import write_synthetic
 from duotrain.errors import RangeError
 from duotrain.model_file import MODEL_FILE_NAME, read_model
-from duotrain.reference import run_reference
+from duotrain.reference.fixed_point import run_reference
 from duotrain.ring.types import Floats
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
 
-from scale_harness import list_layers
-from torch_oracle import OracleData, OracleRun, TorchModel, compute_distance
+from support.scale_harness import list_layers
+from support.torch_oracle import OracleData, OracleRun, TorchModel, compute_distance
 
 SILO_COUNT = 14
 TOLERANCES = {100: 2e-4, 1000: 2e-3}

@@ -30,16 +30,16 @@ from threadpoolctl import threadpool_limits
 
 from duotrain.config.job import Job
 from duotrain.config.job_file import load_job
-from duotrain.data.synthetic import write_synthetic
+from duotrain.data.synthetic.generator import write_synthetic
 from duotrain.errors import RangeError
 from duotrain.model_file import MODEL_FILE_NAME, read_model, write_outputs
-from duotrain.reference import CentralRun, run_reference
+from duotrain.reference.fixed_point import CentralRun, run_reference
 from duotrain.ring.allocator import tune_allocator
 from duotrain.ring.types import Floats
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
 
-from torch_oracle import OracleData, OracleRun, TorchModel, compute_torch_losses
+from support.torch_oracle import OracleData, OracleRun, TorchModel, compute_torch_losses
 
 SILO_COUNT = 14
 PERTURBATION = 2.0**-24

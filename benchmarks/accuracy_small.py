@@ -13,8 +13,8 @@ import torch
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests"))
 
-from torch_oracle import compute_distance
-from whole_run import OPTIMIZERS, SmallRun
+from support.torch_oracle import compute_distance
+from support.whole_run import OPTIMIZERS, SmallRun
 
 
 def main() -> None:

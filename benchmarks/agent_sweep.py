@@ -36,8 +36,8 @@ from duotrain import api
 from duotrain.agent.run_files import acquire_lock
 from duotrain.agent.run_list import is_agent_running
 from duotrain.agent.sweep import expand_sweep
-from duotrain.data.files import find_silo_files
-from duotrain.data.synthetic import write_synthetic
+from duotrain.data.sources.files import find_silo_files
+from duotrain.data.synthetic.generator import write_synthetic
 from duotrain.launcher.supervisor import Node, Supervisor
 
 DUOTRAIN_COMMAND = sys.executable, "-m", "duotrain"

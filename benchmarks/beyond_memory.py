@@ -30,12 +30,12 @@ from first_start import measure_memory
 
 from duotrain.commit.history import read_history
 from duotrain.config.job_file import load_job
-from duotrain.data.batches import BatchStream
+from duotrain.data.batching.batches import BatchStream
 from duotrain.data.statistics import compute_statistics
-from duotrain.data.synthetic import write_synthetic
+from duotrain.data.synthetic.generator import write_synthetic
 from duotrain.launcher.local import Launcher, LocalOptions
-from duotrain.resources import read_memory_limits
-from duotrain.training.silo_data import SiloData
+from duotrain.system.resources import read_memory_limits
+from duotrain.training.silo_rows.silo_data import SiloData
 
 BATCH_SIZE, LARGE_BANK_ROW_COUNT = 4096, 3500
 CHUNK_ROW_COUNT = 144

@@ -17,7 +17,7 @@ from pathlib import Path
 import numpy as np
 
 from duotrain.commit.record import compute_seed_hash
-from ledger_pair import STORAGE_KEYS, LedgerPair, add_tags
+from support.ledger_pair import STORAGE_KEYS, LedgerPair, add_tags
 
 # The "state" and "released" payload sizes of the benchmark job.
 WORD_COUNTS = (200_000, 150_000)

@@ -16,12 +16,12 @@ import numpy as np
 
 from duotrain.commit.record import Record
 from duotrain.config.job import Job
-from duotrain.data.deferral import plan_step
-from duotrain.data.synthetic import divide_rows
+from duotrain.data.batching.deferral import plan_step
+from duotrain.data.synthetic.generator import divide_rows
 from duotrain.protocol.data_messages import Message
 from duotrain.protocol.messages import Announce, Attempt, Release
 from duotrain.protocol.plan_compression import PlanCompressor, PlanDeriver, PlanExpander
-from duotrain.training.run_layout import RunLayout
+from duotrain.training.placement.run_layout import RunLayout
 
 STEP_COUNT, WARM_UP_STEP_COUNT, SAMPLE_SIZE = 60, 20, 10
 

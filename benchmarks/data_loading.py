@@ -19,13 +19,13 @@ from msgspec.structs import replace
 
 from duotrain.config.job import Job
 from duotrain.config.job_file import load_job
-from duotrain.data.batches import BatchStream
-from duotrain.data.deferral import check_plan, plan_step
-from duotrain.data.files import find_silo_files
+from duotrain.data.batching.batches import BatchStream
+from duotrain.data.batching.deferral import check_plan, plan_step
+from duotrain.data.preparation.table import open_table, scan_table
+from duotrain.data.sources.files import find_silo_files
 from duotrain.data.statistics import compute_statistics
-from duotrain.data.synthetic import divide_rows, write_synthetic
-from duotrain.data.synthetic_profiles import PROFILES
-from duotrain.data.table import open_table, scan_table
+from duotrain.data.synthetic.generator import divide_rows, write_synthetic
+from duotrain.data.synthetic.profiles import PROFILES
 
 
 def convert_to_csv(path: Path) -> None:
@@ -43,7 +43,7 @@ def measure_peak_child_memory() -> int:
     sizes = [0]
     for child in psutil.Process().children(recursive=True):
         try:
-            if "duotrain.data.builder" in child.cmdline():
+            if "duotrain.data.preparation.builder" in child.cmdline():
                 memory = child.memory_info()
                 sizes.append(memory.rss - memory.shared)
         except psutil.Error:

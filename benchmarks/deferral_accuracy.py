@@ -15,10 +15,10 @@ from pathlib import Path
 import numpy as np
 
 from duotrain.config.job_file import parse_job
-from duotrain.data.batches import BatchStream
-from duotrain.data.deferral import plan_step
-from duotrain.data.synthetic import divide_rows, write_synthetic
-from duotrain.reference import run_reference
+from duotrain.data.batching.batches import BatchStream
+from duotrain.data.batching.deferral import plan_step
+from duotrain.data.synthetic.generator import divide_rows, write_synthetic
+from duotrain.reference.fixed_point import run_reference
 
 SILO_COUNT = 14
 PAUSE_STEPS, PERIOD_STEPS = 25, 125  # 2 s in every 10 s, at 80 ms a step.

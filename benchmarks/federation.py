@@ -22,15 +22,15 @@ from threadpoolctl import threadpool_limits
 
 from duotrain import api
 from duotrain.config.job_file import load_job
-from duotrain.data.files import find_silo_files
 from duotrain.data.rows import Rows
-from duotrain.data.synthetic import write_synthetic
+from duotrain.data.sources.files import find_silo_files
+from duotrain.data.synthetic.generator import write_synthetic
 from duotrain.errors import RangeError
 from duotrain.model_file import MODEL_FILE_NAME, read_model
 from duotrain.nn.float_model import FloatModel, TrainingBatch
 from duotrain.nn.losses import compute_loss_gradient
-from duotrain.reference import CentralRun
-from duotrain.training.silo_data import SiloData
+from duotrain.reference.fixed_point import CentralRun
+from duotrain.training.silo_rows.silo_data import SiloData
 
 SCENARIOS = ("shifted", "segmented")
 BANK_COUNT, ROW_COUNT = 14, 200_000

@@ -21,9 +21,9 @@ from data_loading import convert_to_csv
 from msgspec.structs import replace
 
 from duotrain.config.job_file import load_job
+from duotrain.data.preparation.table import open_table, scan_table
 from duotrain.data.statistics import compute_statistics
-from duotrain.data.synthetic import write_synthetic
-from duotrain.data.table import open_table, scan_table
+from duotrain.data.synthetic.generator import write_synthetic
 
 PART_ROW_COUNT = 2**20
 

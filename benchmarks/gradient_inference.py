@@ -19,12 +19,12 @@ from typing import NamedTuple
 import numpy as np
 
 from duotrain.config.job_file import load_job
-from duotrain.data.files import find_silo_files
 from duotrain.data.rows import Rows
-from duotrain.data.synthetic import write_synthetic
-from duotrain.reference import CentralRun
+from duotrain.data.sources.files import find_silo_files
+from duotrain.data.synthetic.generator import write_synthetic
+from duotrain.reference.fixed_point import CentralRun
 from duotrain.ring.types import Floats, Words
-from duotrain.training.silo_data import SiloData
+from duotrain.training.silo_rows.silo_data import SiloData
 
 OBSERVED_STEP_COUNT = 40
 THREAD_COUNT = 4

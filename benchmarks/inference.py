@@ -17,14 +17,14 @@ import pyarrow.parquet
 
 from duotrain.config.job import CategoricalSpec, Job
 from duotrain.config.job_file import load_job
+from duotrain.data.preparation.table import scan_table
 from duotrain.data.statistics import compute_statistics
-from duotrain.data.synthetic import write_synthetic
-from duotrain.data.table import scan_table
+from duotrain.data.synthetic.generator import write_synthetic
 from duotrain.inference.export import export_model
 from duotrain.inference.predict import predict_file
 from duotrain.model_file import Model, write_model
 from duotrain.nn.float_model import FloatModel
-from duotrain.nn.metrics import compute_metrics, summarize_scores
+from duotrain.nn.metrics.summary import compute_metrics, summarize_scores
 
 RUN_COUNT = 3
 LARGE_EMBEDDING = CategoricalSpec(buckets=2**20, embedding_dim=14)

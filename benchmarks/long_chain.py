@@ -23,10 +23,9 @@ from pathlib import Path
 import numpy as np
 import psutil
 
-from cluster_harness import create_workspace, wait_until
-from duotrain.commit.database import wait_for_backfill
 from duotrain.commit.history import read_history
-from duotrain.commit.payload_files import read_payload_file
+from duotrain.commit.persistence.database import wait_for_backfill
+from duotrain.commit.persistence.payload_files import read_payload_file
 from duotrain.commit.record import (
     SERVER_NAMES,
     compute_position_tag,
@@ -34,9 +33,10 @@ from duotrain.commit.record import (
     derive_mask_seed,
     derive_release_seed,
 )
-from duotrain.net.identity import load_identity
+from duotrain.net.identities.identity import load_identity
 from duotrain.protocol.sharing import derive_payload_seed, draw_sum
-from ledger_pair import LedgerPair, add_tags
+from support.cluster_harness import create_workspace, wait_until
+from support.ledger_pair import LedgerPair, add_tags
 
 CHECKPOINT_INTERVAL = 50
 RECORDS_BETWEEN_KILLS = 100

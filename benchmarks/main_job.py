@@ -36,14 +36,14 @@ from pyarrow import parquet
 from duotrain.commit.history import read_history
 from duotrain.config.consortium import Address, Consortium, Server, Silo, write_consortium
 from duotrain.config.job_file import load_job
-from duotrain.data.files import find_silo_files
-from duotrain.data.synthetic import write_synthetic
+from duotrain.data.sources.files import find_silo_files
+from duotrain.data.synthetic.generator import write_synthetic
 from duotrain.launcher.local import Launcher, LocalOptions
 from duotrain.launcher.results import summarize_commit_times
 from duotrain.launcher.run_directory import get_replica_name
 from duotrain.launcher.supervisor import Node, Supervisor
-from duotrain.net.identity import generate_identity
-from duotrain.reference import run_reference
+from duotrain.net.identities.identity import generate_identity
+from duotrain.reference.fixed_point import run_reference
 
 SAMPLE_INTERVAL_SECONDS = 20
 

@@ -19,8 +19,8 @@ from duotrain.nn.optimizers.clipping import GradientClipper
 from duotrain.nn.optimizers.silo import SiloOptimizer
 from duotrain.ring.allocator import tune_allocator
 from duotrain.training.model import SplitModel
-from mpc_harness import Traffic, run_on_shares
-from optimizer_harness import (
+from support.mpc_harness import Traffic, run_on_shares
+from support.optimizer_harness import (
     GRADIENT_BITS,
     GRADIENT_UNIT,
     TorchTwin,

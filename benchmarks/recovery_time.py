@@ -18,12 +18,12 @@ from pathlib import Path
 
 from main_job import check_digest, create_job
 
-from cluster_harness import Workspace
-from duotrain.data.synthetic_profiles import PROFILES
+from duotrain.data.synthetic.profiles import PROFILES
 from duotrain.launcher.ports import reserve_addresses
 from duotrain.monitoring.status_files import read_node_status
-from fault_injection.proxy import Proxy
-from fault_injection.runner import FaultRun
+from support.cluster_harness import Workspace
+from support.fault_injection.proxy import Proxy
+from support.fault_injection.runner import FaultRun
 
 FAULTS = ("helper-disk", "orchestrator-disk", "helper", "worker", "banks")
 STEPS_PER_FAULT = 50

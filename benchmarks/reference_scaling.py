@@ -13,9 +13,9 @@ from unittest import mock
 
 import numpy as np
 
-from duotrain import reference
 from duotrain.config.job_file import load_job
-from duotrain.data.synthetic import write_synthetic
+from duotrain.data.synthetic.generator import write_synthetic
+from duotrain.reference import fixed_point as reference
 
 SILO_COUNT = 14
 ROW_COUNT = 200_000

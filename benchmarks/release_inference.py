@@ -24,16 +24,16 @@ from sklearn.metrics import roc_auc_score
 
 from duotrain.config.job import Job
 from duotrain.config.job_file import load_job, parse_job
-from duotrain.data.files import find_silo_files
 from duotrain.data.rows import Rows
+from duotrain.data.sources.files import find_silo_files
 from duotrain.nn.float_model import FloatModel, TrainingBatch
 from duotrain.nn.inputs import InputEncoder
 from duotrain.nn.losses import compute_loss_gradient
 from duotrain.nn.optimizers.silo import SiloOptimizer
 from duotrain.nn.parameters import ParameterLayout
-from duotrain.reference import CentralRun
+from duotrain.reference.fixed_point import CentralRun
 from duotrain.ring.types import Floats
-from duotrain.training.silo_data import SiloData
+from duotrain.training.silo_rows.silo_data import SiloData
 
 SHAPES = [
     (4_000, 4),

@@ -13,14 +13,14 @@ import numpy as np
 from kernels import measure_seconds
 
 from duotrain.config.job_file import parse_job
-from duotrain.data.batches import BatchStream
+from duotrain.data.batching.batches import BatchStream
 from duotrain.data.statistics import compute_statistics
-from duotrain.data.synthetic import write_synthetic
+from duotrain.data.synthetic.generator import write_synthetic
 from duotrain.nn.losses import compute_loss_gradient
 from duotrain.ring import kernels
 from duotrain.ring.allocator import tune_allocator
 from duotrain.training.model import SplitModel
-from duotrain.training.silo_data import SiloData
+from duotrain.training.silo_rows.silo_data import SiloData
 
 DEFAULT_CASES = ["benchmark:144", "fraud-team:144", "wide:144", "many-silos:2"]
 TABLE_ROW_COUNT = 20_000

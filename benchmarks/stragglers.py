@@ -42,8 +42,8 @@ from main_job import check_digest, compute_expected_digest, create_data, create_
 from duotrain import api
 from duotrain.commit.history import read_history
 from duotrain.config.job_file import load_job
-from duotrain.data.batches import BatchStream
-from duotrain.data.synthetic_profiles import PROFILES
+from duotrain.data.batching.batches import BatchStream
+from duotrain.data.synthetic.profiles import PROFILES
 from duotrain.inspection.status import get_party_status
 from duotrain.launcher.local import Launcher, LocalOptions
 from duotrain.launcher.results import summarize_commit_times

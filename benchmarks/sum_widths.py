@@ -13,8 +13,8 @@ from pathlib import Path
 import numpy as np
 from source_tree import set_job_value
 
-from duotrain import reference
 from duotrain.config.job_file import parse_job
+from duotrain.reference import fixed_point as reference
 from duotrain.training.model import Sum
 from duotrain.training.sum_encoding import choose_sum_bit_count
 

@@ -22,7 +22,7 @@ import uvloop
 from duotrain.config.consortium import Address, Consortium, Server, Silo
 from duotrain.net.connection import Connection
 from duotrain.net.endpoint import Endpoint
-from duotrain.net.identity import Identity, generate_identity
+from duotrain.net.identities.identity import Identity, generate_identity
 from duotrain.ring.allocator import tune_allocator
 from duotrain.ring.types import Words
 

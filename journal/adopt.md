@@ -40,9 +40,9 @@ which has 7 words per parameter against Adam's 5.
 
 | Claim | Test |
 |---|---|
-| Shares give the plain integers, also with extreme masks, at and between roots | `tests/nn/test_optimizer_shares.py` |
-| A cluster has the reference's digest across a restart and a continuation between two roots | `tests/cluster/test_adopt.py` |
-| The silos' and the servers' updates agree with `Adopt` in `tests/torch_oracle.py`, which is float64 and shares no code with them | `tests/nn/test_optimizer_silo.py`, `test_optimizer_server.py`, `tests/test_accuracy.py` |
+| Shares give the plain integers, also with extreme masks, at and between roots | `tests/unit/nn/test_optimizer_shares.py` |
+| A cluster has the reference's digest across a restart and a continuation between two roots | `tests/cluster/training/test_adopt.py` |
+| The silos' and the servers' updates agree with `Adopt` in `tests/support/torch_oracle.py`, which is float64 and shares no code with them | `tests/unit/nn/test_optimizer_silo.py`, `test_optimizer_server.py`, `tests/unit/reference/test_accuracy.py` |
 
 ## How often to take the root
 

@@ -47,7 +47,7 @@ Only the chosen options were built.
 
 ## On real processes
 
-`tests/cluster/test_backfill_kills.py` empties either server after 450 steps, and kills it or its peer before and after the
+`tests/cluster/storage/test_backfill_kills.py` empties either server after 450 steps, and kills it or its peer before and after the
 backfill's messages and its transaction: 20 kills in four cases. It then empties the other server, so that only the copy
 remains. Every case ends with the reference's result, equal chains and a clean audit. The first run reported votes before an
 fsync. That was a gap in the test's hooks, which did not observe the transaction that stores the excerpt.

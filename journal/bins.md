@@ -103,7 +103,7 @@ A later run of the deep job with 200 bins per column, and so a factor of 12, rea
 ## Distances from PyTorch
 
 An independent test found private jobs with bins far from PyTorch: 0.10 of the weights' movement for an Adam warm start, and 0.019 for `mse` with 256 bins.
-To separate the causes, PyTorch replayed the ReLU signs of the fixed-point run (`tests/relu_replay.py`).
+To separate the causes, PyTorch replayed the ReLU signs of the fixed-point run (`tests/support/relu_replay.py`).
 
 - **A biased rounding.** The owner multiplies a row by an integer `unit` and rounds halves up. Nearly every bin input is 0.5 or -0.5, so an odd
   `unit` raised all of them by half a step, and those errors added up over the layer. With bins, `unit` is now even.

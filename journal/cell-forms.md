@@ -31,7 +31,7 @@ Two files with the same bytes get the same treatment, and each of these is also 
 
 ## Tests
 
-`tests/data/test_cell_forms.py` scores 22 texts with models of eight kinds of column, and requires that `predict` refuses exactly the rows that ONNX marks.
+`tests/unit/data/test_cell_forms.py` scores 22 texts with models of eight kinds of column, and requires that `predict` refuses exactly the rows that ONNX marks.
 
 ## Independent test
 

@@ -27,7 +27,7 @@ The first version left them out, because they also determine the listening socke
 | Option | Assessment |
 |---|---|
 | Replace the node's consortium | Not built. A silo and its children, which poll at different times, could derive different data paths |
-| Map each initial address to the process's current one in `net/routing.py` | Chosen. No caller changes, and only the next connection attempt differs |
+| Map each initial address to the process's current one in `net/proxies/routing.py` | Chosen. No caller changes, and only the next connection attempt differs |
 
 Open connections stay, because their certificate authenticates them and their address does not. Placement may be stale until a restart, which costs only speed.
 

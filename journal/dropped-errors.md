@@ -35,7 +35,7 @@ in any case.
 
 ## Tests
 
-They are in `tests/runtime/`, and start no process. Each change below was applied alone.
+They are in `tests/unit/runtime/`, and start no process. Each change below was applied alone.
 
 | Change | Failing tests |
 |---|---|

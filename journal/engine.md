@@ -35,7 +35,7 @@ primary forwards the sum. The bank downloads one tensor and not two (16.8 MB per
 33.6 on 64-bit words), for one more round between the servers.
 
 The starting design gave each tensor its `fraction_bits`. Here tensors carry no scale, and
-`nn/scales.py` plans all scales statically, because the same plan must also prove the bounds
+`nn/server/scales.py` plans all scales statically, because the same plan must also prove the bounds
 ([overflow](overflow.md)).
 
 ## What went wrong

@@ -33,7 +33,7 @@ The released code with only `net/` replaced, side by side with the released code
 | With the send thread | All 3 steps committed, with no abort |
 
 A wrong guess: the first comparison ran on the new sharded data path, and passed with the thread's heartbeats turned off too,
-so it showed nothing. `tests/net/test_busy_process.py` therefore blocks a worker for 8 s itself, and fails without them.
+so it showed nothing. `tests/unit/net/test_busy_process.py` therefore blocks a worker for 8 s itself, and fails without them.
 
 ## One detector for unresponsive peers
 

@@ -8,7 +8,7 @@ acknowledgement before fsync gives the right digest in every run that has no pow
 
 ## Design
 
-`tests/fault_injection/` starts each node with its real command behind a wrapper. The product has
+`tests/support/fault_injection/` starts each node with its real command behind a wrapper. The product has
 no test hooks.
 
 | Part | Choice | Why |
@@ -43,7 +43,7 @@ One 32-core host, shared with other work (load average 20 to 150), so the times 
 | One random schedule on 14 silos, batch 4,096, server layers 512-128-1 | 37 restarts in 102 steps | 0 |
 | The helper crashes after the orchestrator has stored step 9,001 | 9,010 steps in 132, 174 and 188 s | 0 |
 
-`FAULT_SEEDS=100:130 pytest tests/cluster/test_random_faults.py` runs other seeds. A seed fixes
+`FAULT_SEEDS=100:130 pytest tests/cluster/faults/test_random_faults.py` runs other seeds. A seed fixes
 the job and the faults, but not how the processes interleave.
 
 ## Bugs found

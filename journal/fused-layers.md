@@ -11,7 +11,7 @@ before its backward pass. `regional` ran at 166 steps per minute, with a goal of
 |---|---|
 | Send activations in fewer bits, layer by layer | Impossible there: the weight gradient multiplies them with a 46-bit factor, so their shares need all 64 |
 | Mask in a small ring and lift on the servers | Lifting deals as many bits as it saves |
-| Reveal the logit's derivative `u`, and sum `t = x.T @ (d * s)` | Kept. `nn/fused_layers.py` has the algebra |
+| Reveal the logit's derivative `u`, and sum `t = x.T @ (d * s)` | Kept. `nn/server/fused_layers.py` has the algebra |
 
 The fused order gives the same integers, so the reference keeps the layer-by-layer pass and every
 cluster test compares the two. Its second gain was not foreseen: neither `u` nor `t` has three

@@ -97,7 +97,7 @@ The distance from PyTorch after 20 Adam steps, relative to the distance that tra
 
 Seed 7 with `max_weight = 16` gave 4.1e-3, above the 2e-3 of the other accuracy tests. My guess was the lost bits, and it was wrong: the distance
 is 1.8e-5 after step 2, and 7.0e-4 after step 3, in which a rounding switches one row's ReLU. I first gave that job a tolerance of 2e-2. Now PyTorch
-gets the fixed-point run's ReLU signs (`tests/relu_replay.py`), and the distance is 5.6e-5. The test also bounds the inputs whose sign changed.
+gets the fixed-point run's ReLU signs (`tests/support/relu_replay.py`), and the distance is 5.6e-5. The test also bounds the inputs whose sign changed.
 
 ## Why the first port was withheld
 

@@ -30,7 +30,7 @@ The old bound stays for initial weights, with its tests, because it needs no flo
 
 ## Measurements
 
-The sweeps call `measure_random_job` of `tests/nn/test_gradient_bound.py` with generator seed 100. Each figure is a job's worst layer.
+The sweeps call `measure_random_job` of `tests/unit/nn/test_gradient_bound.py` with generator seed 100. Each figure is a job's worst layer.
 
 | Weights | Jobs | Error over bound: median | 90th percentile | Largest |
 |---|---|---|---|---|

@@ -35,4 +35,4 @@ and restarts; everyone removes the old one. The storage key is in a separate fil
 | A listener's endpoint, which parses all 1,003 | 47 to 59 ms |
 | 1,002 certificates in a standard library `SSLContext`, for comparison | 216 ms |
 
-Only `net/certificates.py` imports `cryptography.x509`, and running nodes do not import that module; a test checks it.
+Only `net/identities/certificates.py` imports `cryptography.x509`, and running nodes do not import that module; a test checks it.

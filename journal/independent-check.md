@@ -20,7 +20,7 @@ every promise with its check, or the reason that it has none.
 
 ## Evidence that the checks can fail
 
-- `tests/test_checker.py` applies 24 corruptions to a real record, at least one per check, and plants 6 leaks.
+- `tests/cluster/faults/test_checker.py` applies 24 corruptions to a real record, at least one per check, and plants 6 leaks.
 - Restoring both servers from backups (step 47 to step 26) made `reported_steps` and `durability`
   fail. The product halted with the documented message and committed nothing more.
 - Wrong guess: `mode = "plaintext"` as a positive control for the scan. It passes, because the stored
@@ -163,7 +163,7 @@ None of 23,083 fingerprints repeated, the scan found no plaintext, and the large
 
 - **The deferral bound** now applies to rows above the schedule. That is as strict as its purpose requires:
   the 75% figure, which predates the change, follows only from this reading. The largest addition was
-  2.65 averages and the largest total 3.67. No corruption in `tests/test_checker.py` exercises this bound.
+  2.65 averages and the largest total 3.67. No corruption in `tests/cluster/faults/test_checker.py` exercises this bound.
 - **`finished.v1`** is documented, so the scan must accept it, and still searches it for weights and statistics.
   That is weaker than the purpose requires: as with `rewind.v1`, neither its size nor its structure is
   checked, so activations or gradients in it would pass.
@@ -171,7 +171,7 @@ None of 23,083 fingerprints repeated, the scan found no plaintext, and the large
 ## Gaps in the checker, as of commit 7a1f715
 
 A model that read no source listed the promises again and compared them with the checker. No check
-was loosened. `tests/test_checker.py` has a corruption for each addition, and for the deferral bounds.
+was loosened. `tests/cluster/faults/test_checker.py` has a corruption for each addition, and for the deferral bounds.
 
 | Gap | Addition |
 |---|---|
@@ -533,7 +533,7 @@ deferral planner, and the end of the attempt ID, which `docs/storage.md` now doc
 
 | Question | Rejected | Chosen |
 |---|---|---|
-| How to test P6 and P7 from outside | Altering messages, which needs the product's code and which `tests/tampering` does | Run unchanged nodes without consent, with another job or with a unilateral `--steps`, and follow each silo's model file |
+| How to test P6 and P7 from outside | Altering messages, which needs the product's code and which `tests/cluster/tampering` does | Run unchanged nodes without consent, with another job or with a unilateral `--steps`, and follow each silo's model file |
 | How to treat exit status 75 | Accepting it from any node, which would loosen `exit_statuses` | Require it from a node whose port the checker occupies, and from no other |
 | When an earlier deferred plan excuses a wait | Whenever two banks' outages overlap | Only if the helper's `deferred-plans.v1` showed such a plan for that step |
 
@@ -613,7 +613,7 @@ or all of its workers are. A private job may commit steps that were announced be
 bank that is already deferred, or any bank if the node returns as the standby. No limit in seconds changed.
 A second model read the new `absences` and `durability`, and found that each allowance follows from the documents.
 
-`tests/test_checker.py` has 24 new corruptions. Three edits of the product, in one private job on loopback, each failed one check:
+`tests/cluster/faults/test_checker.py` has 24 new corruptions. Three edits of the product, in one private job on loopback, each failed one check:
 
 | Mutant | Check | Violations |
 |---|---|---|

@@ -91,7 +91,7 @@ these three changes, so this review does not check them independently.
 
 ## Fuzzing
 
-`tests/net/fuzz_decoders.py`, with atheris 3.0 on one core: 571,764 inputs in 121 s from 44 seed
+`tests/unit/net/fuzz_decoders.py`, with atheris 3.0 on one core: 571,764 inputs in 121 s from 44 seed
 frames, with no crash, no exception other than `ProtocolError` and no dependence on read sizes.
 Coverage guides only the Python frame decoder, because msgspec's native code is not instrumented.
 
@@ -145,7 +145,7 @@ All are fixed.
 | An exception in a finalizer would be printed with its message. None was observed | `sys.unraisablehook` is replaced |
 | A snapshot's fsync relied on `truncate` flushing Python's buffer | An explicit flush |
 | An update's two `TaskInput` messages shared one kill point | One point each |
-| No test killed a process during a copy over several connections, and the simulation has one ordered channel | `tests/cluster/test_copy_faults.py`. It fails if one payload is not stored |
+| No test killed a process during a copy over several connections, and the simulation has one ordered channel | `tests/cluster/storage/test_copy_faults.py`. It fails if one payload is not stored |
 
 ### Found sound
 

@@ -26,7 +26,7 @@ Workers no longer measure. They counted only their sums, on a link that also car
 | The 80th percentile, also while unpaced | Failed: sparse traffic meets no queue on a slow link either, so a fall from 1,000 to 100 Mbit/s went unnoticed. An unpaced link uses the median |
 | The upload's estimate as the download's (c6b22ad) | Right on symmetric links, but it paces a downlink of 200 Mbit/s at its uplink's 20 |
 
-A model on a virtual clock, like that of `tests/net/test_link_meter.py`, gives the share of the rate without pacing on an unbounded queue. The link stalls for a share of
+A model on a virtual clock, like that of `tests/unit/net/test_link_meter.py`, gives the share of the rate without pacing on an unbounded queue. The link stalls for a share of
 the time, and the sender for half of that share. Each cell has 40% stalls, then 70%.
 
 | Variant | 1,000 Mbit/s, 20 ms | 100 Mbit/s, 20 ms | 50 Mbit/s, 80 ms |

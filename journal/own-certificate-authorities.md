@@ -17,4 +17,4 @@ The store's purpose is "any", because a server is also a client of the other ser
 A CA may also replace the subject, so `consortium` takes `NAME=FILE`.
 
 `keygen --csr` creates a complete, self-signed identity, and the issued certificate is one more rotation of it. So no
-identity is ever in a pending state. tests/net/test_issued_certificates.py covers renewals with an equal subject and unpinned siblings.
+identity is ever in a pending state. tests/unit/net/test_issued_certificates.py covers renewals with an equal subject and unpinned siblings.

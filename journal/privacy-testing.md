@@ -88,9 +88,9 @@ rows never filled a chunk, and it checked root seeds only. That mutant passed 50
 |---|---|
 | Each server process gets its own 127.0.0.x address, and the batch grows from 128 to 192 | The production rules then select the data path. Patching `is_remote` in one module, as one test did, selected only direct reveals |
 | Worker weights and direct reveals follow fixed cycles | Their measured inputs hardly vary on loopback in three steps |
-| `tests/deployment_branches.py` names seven branches. Several hosts must take all, and one host none | Otherwise the next rule that depends on the host is missed in the same way |
-| The simulation has chunks of 2 or 4 rows, draws one of three host layouts, and shares the privacy tests' key check (`tests/key_use.py`) | The mutant now fails 36 of 50 unfocused schedules. The cost is within the noise: 0.46 against 0.51 CPU-seconds over 120 schedules |
-| `tests/seed_mutants.py` omits one label each, in 15 mutants | Both suites detect all of them |
+| `tests/support/deployment_branches.py` names seven branches. Several hosts must take all, and one host none | Otherwise the next rule that depends on the host is missed in the same way |
+| The simulation has chunks of 2 or 4 rows, draws one of three host layouts, and shares the privacy tests' key check (`tests/support/key_use.py`) | The mutant now fails 36 of 50 unfocused schedules. The cost is within the noise: 0.46 against 0.51 CPU-seconds over 120 schedules |
+| `tests/support/seed_mutants.py` omits one label each, in 15 mutants | Both suites detect all of them |
 
 The other mutants showed two more gaps. The check counted streams, so it could not see a term seed that
 is the same for both servers: the primary holds that seed and never expands it. It now also compares the
@@ -113,5 +113,5 @@ the reference run it gave none in 3. The files of the failed run were not kept, 
 
 ## What the port changed
 
-The several hosts, the seed mutants and the zeroed buffers [are in the product's tests](bugs/privacy-tests-miss-pad-reuse.md). `tests/deployment_branches.py` now lists six branches,
+The several hosts, the seed mutants and the zeroed buffers [are in the product's tests](bugs/privacy-tests-miss-pad-reuse.md). `tests/support/deployment_branches.py` now lists six branches,
 and direct reveals are gone. The privacy tests also cover a verification run, but no standby, agent or sparse embedding.

@@ -1,11 +1,11 @@
 # Testing the proof that nothing wraps
 
-nn/scales.py argues by induction that no value wraps while every guard passes. Ordinary training
+nn/server/scales.py argues by induction that no value wraps while every guard passes. Ordinary training
 stays far from the bounds, so it cannot test that argument.
 
 ## Method
 
-tests/nn/test_scales.py runs the step's own programs on Python integers. An element that leaves its
+tests/unit/nn/test_scales.py runs the step's own programs on Python integers. An element that leaves its
 range becomes 0, which is what would deceive a later guard. For each job, bisection finds the largest
 weights and loss gradients that the real guards accept, and the test runs at and beyond them. One row
 stands for a whole batch of copies, so a batch of 65,536 costs no more than one row.

@@ -26,5 +26,5 @@ replay. The release's own finished log is stored as well, and its replay is pinn
 ## What the port changed
 
 The unreleased commit 05ad4cc added seven run directories of 6bd944d with their evidence files and profiles, and a row cache, for about 1 MB in all. One of those runs had
-`model.silo = []` and was stopped by SIGTERM before any release, and one was a warm start from a 2c5c32f model. `tests/compatibility/` now has one directory each for
+`model.silo = []` and was stopped by SIGTERM before any release, and one was a warm start from a 2c5c32f model. `tests/cluster/compatibility/` now has one directory each for
 2c5c32f, 6bd944d and d26514a. It has none for 05ad4cc, whose runs are not supported.

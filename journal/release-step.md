@@ -51,4 +51,4 @@ can then give a second model. That is the same disclosure as a second run.
 ## Tests
 
 `tests/cluster/test_{release_approval,rewound_releases,second_release,omitted_validation}.py`. Most lower the minimums in the node processes to stay quick.
-Two tests in the first file and `tests/cli/test_gradient_sharing.py` use the real ones.
+Two tests in the first file and `tests/unit/cli/test_gradient_sharing.py` use the real ones.

@@ -141,7 +141,7 @@ Removing that needs the holdout's ranges in place of indexes, and the keys on di
 | 4,554 generated CSV and Parquet tables, a quarter of them invalid, in blocks of 200 to 400 bytes, against 7680aa2 in one block | Equal rows, digests, profiles and warnings. Both refused the same files. 10 messages differed: in 9 an open quote exceeded the small block, and one named another ambiguous number |
 | 2,846 of them with 3 workers against 1 | Equal, with every message |
 | 97 sample tables: spreadsheet variants, earlier bug reports, 4,000 columns | Equal to 7680aa2 |
-| The 836 tests of `tests/data` with 2 workers | Passed |
+| The 836 tests of `tests/unit/data` with 2 workers | Passed |
 | SIGKILL of 5 workers, 2 readers and 3 parent processes; a file size limit in the second pass | The same cache after the retry, and no orphan process; one line with the remedy |
 
 Reading the code found three faults, and the kills a fourth. All are fixed.
@@ -151,5 +151,5 @@ Reading the code found three faults, and the kills a fourth. All are fixed.
 - A silo that repaid a debt prefetched the rows of the `wait` schedule, and read its own next rows on demand. The gain in time was not measured.
 - A killed worker left a traceback of 50 lines, although the pass was repeated and succeeded.
 
-One run of `tests/data` stalled under heavy load, without a stack trace, and 20 repeats of the likely tests did not. The suspect is a reader that an error left suspended, whose threads the garbage collector
+One run of `tests/unit/data` stalled under heavy load, without a stack trace, and 20 repeats of the likely tests did not. The suspect is a reader that an error left suspended, whose threads the garbage collector
 then joins, perhaps in a forked process. The passes now close their readers, and a forked process finalizes no inherited object. That cause is not confirmed.

@@ -21,7 +21,7 @@ perfectly. The factor with fewer trailing zeros gives the index, and the other o
 
 ## The size
 
-Decoding fails if some set of indexes has no cell that only one of them uses. `tests/nn/test_sketch.py` evaluates the union bound over all such sets, with
+Decoding fails if some set of indexes has no cell that only one of them uses. `tests/unit/nn/test_sketch.py` evaluates the union bound over all such sets, with
 ideal hash functions. The target is 2^-46 per column, so that 64 sparse columns stay below 2^-40. The fewest cells per index that meet it:
 
 | Hash functions | 64 indexes | 1,024 | 4,096 | 65,536 |

@@ -24,7 +24,7 @@ every committed record, so no bank's head contradicts either, and with bank repl
 
 ## The rules
 
-A term names the active pair and the arbiter. `coordinator/terms.py` has them without I/O.
+A term names the active pair and the arbiter. `coordinator/standby/terms.py` has them without I/O.
 
 1. An active coordinator that has lost its partner asks the arbiter for a takeover. It may ask only if this process has synchronized
    its chain while it was active, and has missed no term since.
@@ -82,7 +82,7 @@ The tests were written apart from the code. Of the first 300 [simulated schedule
 | The standbys exited without the failed range check | A scripted run | They get it before `Finish` |
 | The helper's standby lacked the deferred plans, so a takeover allowed two more for an open step | Reading | The helper sends them before it accepts an attempt. They are not acknowledged, so the limit can still double while its two coordinators are disconnected. Refusing all deferred plans after a takeover would wait for a bank that is already deferred |
 
-`tests/coordinator/test_terms.py` has 8 mutants of the rules, each of which forks or loses a record within 200 schedules.
+`tests/unit/coordinator/test_terms.py` has 8 mutants of the rules, each of which forks or loses a record within 200 schedules.
 `tests/simulation/test_standbys.py` has 9 more for the whole nodes, and the remaining case above.
 
 Random schedules leave out three double faults that halt by design: that case, a survivor that loses its disk between its request and the

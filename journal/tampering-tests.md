@@ -68,7 +68,7 @@ Each guard was removed from a copy of the source, once. They are not kept as tes
 | A result's share goes only to banks; a bank tells both servers | `test_server_cannot_read_or_override_a_result`: 4 of 4; 1 of 1 |
 | `Done` waits for the parent; fault 6 | `test_no_digest_covers_a_false_early_sum`; `test_delayed_validation_...` |
 | A part's sender, at a coordinator; at a bank | `test_part_from_the_wrong_server_is_refused`: 4 of 4 each |
-| Consent to logits, to gradients, to plaintext | `tests/cli/test_gradient_sharing.py`: 2 of 2 each |
+| Consent to logits, to gradients, to plaintext | `tests/unit/cli/test_gradient_sharing.py`: 2 of 2 each |
 | Faults 1, 2, 3 and 5 | `test_withheld_results_...`, `test_result_of_an_earlier_session_...`, `test_close_does_not_...`, `test_failure_between_two_...` |
 | The delayed exit; fault 4 alone | `test_bank_stops_only_after_the_honest_server_knows`: 6 of 6; 4 of 6 |
 | Reading the file; the failure in a hello; at a session's start | `test_failure_survives_...`; `test_run_resumes_only_after_...`, twice |

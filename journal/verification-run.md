@@ -2,7 +2,7 @@
 
 ## Problem
 
-Nothing authenticates a server's shares. `tests/tampering/test_undetected_deviations.py` changes the model from one worker, and no
+Nothing authenticates a server's shares. `tests/cluster/tampering/test_undetected_deviations.py` changes the model from one worker, and no
 node notices. `verify` finds that, but needs all banks' rows in one place, which is what the banks cannot do.
 
 ## Decision

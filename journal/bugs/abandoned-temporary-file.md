@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/cli/test_durable_files.py::test_a_node_removes_the_temporary_file_of_a_killed_writer`
+**Test.** `tests/unit/cli/test_durable_files.py::test_a_node_removes_the_temporary_file_of_a_killed_writer`

@@ -16,4 +16,4 @@ running. The cache is bounded by bytes too, and stored shares wait for send capa
 
 **Cost.** Silos that replay a very large model at different positions read more payloads from disk.
 
-**Test.** `tests/coordinator/test_bounded_memory.py`.
+**Test.** `tests/unit/coordinator/test_bounded_memory.py`.

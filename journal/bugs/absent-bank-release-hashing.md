@@ -15,4 +15,4 @@ version's rules into the model.
 
 **Cost.** None beyond that of the setup version.
 
-**Test.** `tests/compatibility/test_category_hashing.py::test_release_without_a_bank_keeps_the_scores_of_format_1`.
+**Test.** `tests/cluster/compatibility/test_category_hashing.py::test_release_without_a_bank_keeps_the_scores_of_format_1`.

@@ -15,4 +15,4 @@ and whose table follows the step's bias correction. A job that this does not ser
 **Cost.** New runs of these jobs are slower and have another digest. Adam with an `lr` below 6e-8, or a nonzero `betas[1]`
 below 4e-6, is now refused.
 
-**Test.** `tests/nn/test_update_tolerance.py::test_job_that_needs_more_bits_is_accepted_and_within_tolerance`.
+**Test.** `tests/unit/nn/test_update_tolerance.py::test_job_that_needs_more_bits_is_accepted_and_within_tolerance`.

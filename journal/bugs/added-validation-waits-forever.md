@@ -10,4 +10,4 @@ writes of that record, and restarted 14 s later. The run then waited for nodes t
 
 An export still needs one silo. If all have exited, they must be started again.
 
-**Tests.** The last two in `tests/cluster/test_omitted_validation.py`.
+**Tests.** The last two in `tests/cluster/validation/test_omitted_validation.py`.

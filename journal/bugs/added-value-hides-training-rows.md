@@ -9,4 +9,4 @@
 **Fix.** From setup version 6 it omits listed columns, unless the job has no other input. Refusing added values in an
 evaluation would have missed the files of an ancestor with fewer values.
 
-**Test.** `tests/training/test_continuation.py::test_added_value_does_not_hide_the_rows_of_training_from_an_evaluation`
+**Test.** `tests/unit/training/test_continuation.py::test_added_value_does_not_hide_the_rows_of_training_from_an_evaluation`

@@ -15,4 +15,4 @@ that the warm start may need that limit, and advise none after training has dive
 **Cost.** None. A warm start can still fail a check that depends on the rows.
 
 **Test.**
-`tests/test_weight_limit_advice.py::test_warm_start_from_the_last_completed_step_names_the_limit_before_training`.
+`tests/unit/reference/test_weight_limit_advice.py::test_warm_start_from_the_last_completed_step_names_the_limit_before_training`.

@@ -14,5 +14,5 @@ limit rounds less. Weights that outgrow every limit still need a lower `lr`, and
 
 **Cost.** A user who follows the advice gets coarser weights than the run may need. No digest changes.
 
-**Test.** `tests/test_fixed_point_limits.py::test_advised_weight_limit_finishes_a_run_whose_weights_keep_growing` and
-`tests/test_weight_limit_advice.py`.
+**Test.** `tests/unit/reference/test_fixed_point_limits.py::test_advised_weight_limit_finishes_a_run_whose_weights_keep_growing` and
+`tests/unit/reference/test_weight_limit_advice.py`.

@@ -10,4 +10,4 @@
 | 35 s into a partition, `runs` showed an outdated list without a warning, and nothing warned after a decision. The log's last word on a restored connection was `no connection` | The agent recorded only whether it had ever synchronized | It tracks each open connection. The commands warn, and the log has each reconnection |
 | A message that exceeded the socket's buffers, such as a large sweep, waited without limit for a paused peer | Only reads had a timeout | Writes have the same one |
 
-**Tests.** `tests/agent/test_agent_connections.py`.
+**Tests.** `tests/cluster/agents/test_agent_connections.py`.

@@ -12,4 +12,4 @@
 | The guide's rotation removed the agents' addresses, and did not give a bank's new certificate to the other banks | It was written for nodes only | The guide has both, and an agent logs whose signatures it cannot verify |
 
 **Tests.** `test_standby_machine_reports_the_end_of_a_run` and `test_reload_closes_a_connection_whose_handshake_is_open` in
-`tests/agent/test_statements.py`, and `test_outcome_of_another_party_hides_no_local_cause` in `tests/agent/test_untrusted_statements.py`.
+`tests/unit/agent/test_statements.py`, and `test_outcome_of_another_party_hides_no_local_cause` in `tests/unit/agent/test_untrusted_statements.py`.

@@ -17,4 +17,4 @@
 
 A pattern that counts a key's dots was rejected: it would have to tokenize TOML, and the limits also cover other slow inputs.
 
-**Tests.** `tests/agent/test_untrusted_statements.py`.
+**Tests.** `tests/unit/agent/test_untrusted_statements.py`.

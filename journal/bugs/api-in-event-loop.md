@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/test_api.py::test_reference_runs_in_an_event_loop`
+**Test.** `tests/cluster/local_runs/test_api.py::test_reference_runs_in_an_event_loop`

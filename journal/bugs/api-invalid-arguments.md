@@ -14,4 +14,4 @@ StorageError.
 
 **Cost.** None.
 
-**Test.** `tests/test_api.py::test_invalid_arguments_are_refused`
+**Test.** `tests/cluster/local_runs/test_api.py::test_invalid_arguments_are_refused`

@@ -14,4 +14,4 @@ in 6bd944d, and refuses any other value with ConfigError.
 
 **Cost.** None.
 
-**Test.** `tests/test_api.py::test_counts_that_are_not_integers_are_refused` and `test_integral_floats_equal_integers`
+**Test.** `tests/cluster/local_runs/test_api.py::test_counts_that_are_not_integers_are_refused` and `test_integral_floats_equal_integers`

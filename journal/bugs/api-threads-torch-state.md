@@ -21,5 +21,5 @@ module that does not pickle, and was not built.
 
 **Cost.** Modules of one process run one at a time. Not timed.
 
-**Test.** `tests/nn/test_torch_modules.py::test_concurrent_calls_give_equal_scores_and_restore_the_settings`. The open
+**Test.** `tests/unit/nn/test_torch_modules.py::test_concurrent_calls_give_equal_scores_and_restore_the_settings`. The open
 case is `test_factory_call_does_not_affect_a_thread_of_the_caller`.

@@ -1,6 +1,6 @@
 # The audit concluded more than its evidence showed
 
-No forged signature or altered weight passed. These cases did, with valid signatures or none. Their tests are in tests/cli/test_signed_evidence.py.
+No forged signature or altered weight passed. These cases did, with valid signatures or none. Their tests are in tests/unit/cli/test_signed_evidence.py.
 
 | Evidence | Wrong conclusion | Fix |
 |---|---|---|

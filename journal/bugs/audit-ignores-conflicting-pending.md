@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/commit/test_audit.py::test_an_unconfirmed_record_that_conflicts_with_a_confirmed_one_is_found`
+**Test.** `tests/unit/audit/test_audit.py::test_an_unconfirmed_record_that_conflicts_with_a_confirmed_one_is_found`

@@ -14,5 +14,5 @@ every party that has an identity.
 
 **Cost.** None.
 
-**Test.** `tests/cli/test_evidence.py::test_a_missing_chain_or_head_fails_the_audit` and
+**Test.** `tests/unit/cli/test_evidence.py::test_a_missing_chain_or_head_fails_the_audit` and
 `test_a_missing_directory_of_a_local_run_fails_the_audit`

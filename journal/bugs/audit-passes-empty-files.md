@@ -12,4 +12,4 @@
 
 **Cost.** A run that stopped during its setup fails the audit too.
 
-**Test.** `tests/cli/test_evidence.py::test_empty_chains_and_heads_fail_the_audit`
+**Test.** `tests/unit/cli/test_evidence.py::test_empty_chains_and_heads_fail_the_audit`

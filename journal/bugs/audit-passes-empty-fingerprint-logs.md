@@ -13,5 +13,5 @@ a server that has only copied records, a standby and a worker create no seed.
 
 **Cost.** A finished run in which both servers lost their disks in turn fails the audit, because that evidence is gone.
 
-**Test.** `tests/cluster/test_finished_run_damage.py::test_audit_fails_if_every_fingerprint_log_is_empty`, and
-`tests/commit/test_damaged_evidence.py`
+**Test.** `tests/cluster/storage/test_finished_run_damage.py::test_audit_fails_if_every_fingerprint_log_is_empty`, and
+`tests/unit/audit/test_damaged_evidence.py`

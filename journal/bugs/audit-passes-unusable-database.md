@@ -13,4 +13,4 @@ run was lost.
 
 **Cost.** One full read of a database that failed to load.
 
-**Test.** `tests/commit/test_storage_faults.py::test_intact_records_survive_a_corrupt_metadata_page`
+**Test.** `tests/unit/commit/test_storage_faults.py::test_intact_records_survive_a_corrupt_metadata_page`

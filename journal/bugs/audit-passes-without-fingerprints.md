@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/cli/test_evidence.py::test_a_missing_chain_or_head_fails_the_audit`
+**Test.** `tests/unit/cli/test_evidence.py::test_a_missing_chain_or_head_fails_the_audit`

@@ -14,4 +14,4 @@ replica that has lost its evidence. A directory that an earlier release left pas
 
 **Cost.** None.
 
-**Test.** `tests/cli/test_regression_targets.py::test_silo_that_ends_during_its_trial_passes_the_audit`.
+**Test.** `tests/unit/cli/test_regression_targets.py::test_silo_that_ends_during_its_trial_passes_the_audit`.

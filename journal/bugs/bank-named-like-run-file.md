@@ -14,4 +14,4 @@ replica directory was already refused before training.
 
 **Cost.** Such a file must be renamed.
 
-**Test.** `tests/cli/test_reserved_silo_names.py`
+**Test.** `tests/unit/cli/test_reserved_silo_names.py`

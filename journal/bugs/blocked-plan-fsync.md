@@ -18,4 +18,4 @@ head's fsync alone delays no step.
 **Cost.** Failover takes 2 to 10 s. If the silo can be neither replaced nor deferred, the step now waits for its disk even after
 the deferred bank returns. Before, a retry could then continue until the next checkpoint.
 
-**Test.** `tests/cluster/test_blocked_silo_disk.py` and `tests/silo/test_plan_writer.py`.
+**Test.** `tests/cluster/storage/test_blocked_silo_disk.py` and `tests/unit/silo/test_plan_writer.py`.

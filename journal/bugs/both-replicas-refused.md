@@ -20,5 +20,5 @@ by the other without end.
 **Cost.** One reconnection of all silos per change before the setup.
 
 **Test.**
-`tests/cluster/test_shared_inputs.py::test_replica_with_the_lowest_index_defines_the_data_before_the_setup`
+`tests/cluster/admission/test_shared_inputs.py::test_replica_with_the_lowest_index_defines_the_data_before_the_setup`
 and `test_bank_may_correct_its_data_before_the_setup`.

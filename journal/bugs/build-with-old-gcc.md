@@ -12,5 +12,5 @@
 
 **Cost.** None expected; GCC 10 defines the intrinsic in the same way.
 
-**Test.** `tests/ring/test_build.py::test_kernels_compile_without_the_intrinsics_of_gcc_10`, and the finder's script
+**Test.** `tests/unit/ring/test_build.py::test_kernels_compile_without_the_intrinsics_of_gcc_10`, and the finder's script
 with GCC 9.5

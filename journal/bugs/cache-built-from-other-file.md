@@ -18,5 +18,5 @@ change that keeps the metadata would be refused at every later start, even in a 
 **Cost.** One more BLAKE3 pass over the values; not measured. The cache's format version is raised, so each silo
 rebuilds its cache once.
 
-**Test.** `tests/data/test_table.py::test_link_that_is_switched_during_one_pass_is_noticed` and
+**Test.** `tests/unit/data/test_table.py::test_link_that_is_switched_during_one_pass_is_noticed` and
 `::test_change_that_keeps_the_metadata_is_refused_and_then_scanned`.

@@ -13,4 +13,4 @@ while it was in use".
 
 **Cost.** That of [the digest check](cache-built-from-other-file.md).
 
-**Test.** `tests/data/test_table.py::test_rebuild_accepts_equal_values_with_other_metadata`.
+**Test.** `tests/unit/data/test_table.py::test_rebuild_accepts_equal_values_with_other_metadata`.

@@ -13,4 +13,4 @@
 **Cost.** None without an error.
 
 **Test.**
-`tests/runtime/test_dropped_errors.py::test_errors_of_threads_are_logged_and_that_of_a_callback_also_ends_the_process`
+`tests/unit/runtime/test_dropped_errors.py::test_errors_of_threads_are_logged_and_that_of_a_callback_also_ends_the_process`

@@ -13,4 +13,4 @@ A branch inside `try`, or on `len(x) == 1`, was dropped.
 
 **Cost.** A counter that stops within its first few calls is still captured at its final value.
 
-**Test.** `tests/nn/test_module_capture.py::test_construct_that_no_probe_activates_is_refused`
+**Test.** `tests/unit/nn/test_module_capture.py::test_construct_that_no_probe_activates_is_refused`

@@ -12,4 +12,4 @@ So the old and the current step evicted each other's range.
 
 **Fix.** A record that is more than 32 behind the ledger is sent in full. The same measurement gives 4 ms.
 
-**Test.** `tests/net/test_plan_compression.py::test_a_catch_up_computes_no_batch_at_the_coordinator`.
+**Test.** `tests/unit/net/test_plan_compression.py::test_a_catch_up_computes_no_batch_at_the_coordinator`.

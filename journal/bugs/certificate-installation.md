@@ -7,4 +7,4 @@
 | A PEM file in UTF-16 was "not a duotrain certificate" | PowerShell's `>` writes that encoding | It is decoded |
 | A silo's backoff grew after 1 s of an outage, which failed `test_reconnection_delays.py` | Its limit was 5% of the outage from the start | The short limit holds for 10 s, and 0.5 s after that |
 
-`tests/net/test_issued_certificates.py` covers the first three.
+`tests/unit/net/test_issued_certificates.py` covers the first three.

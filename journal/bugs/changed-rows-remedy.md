@@ -13,4 +13,4 @@ trained, so nothing is lost. Discarding a committed setup record was not attempt
 
 **Cost.** The run directory cannot be reused.
 
-**Test.** `tests/test_warm_start.py::test_remedy_for_changed_rows_works`.
+**Test.** `tests/cluster/continued_runs/test_warm_start.py::test_remedy_for_changed_rows_works`.

@@ -14,4 +14,4 @@ data that setup version 1 accepts. `check` still fails, because an empty state d
 
 **Cost.** Invalid data is scanned twice.
 
-**Test.** `tests/cli/test_emptied_silo_check.py`.
+**Test.** `tests/unit/cli/test_emptied_silo_check.py`.

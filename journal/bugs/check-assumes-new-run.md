@@ -13,4 +13,4 @@ error as a warning.
 
 **Cost.** Up to three scans of invalid data. With an empty state directory, the run still counts as new.
 
-**Test.** `tests/compatibility/test_stored_inputs.py::test_data_that_a_new_run_refuses_passes_the_check_and_resumes`.
+**Test.** `tests/cluster/compatibility/test_stored_inputs.py::test_data_that_a_new_run_refuses_passes_the_check_and_resumes`.

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/cli/test_check.py::test_stored_failed_range_check_is_reported_until_it_is_cleared`.
+**Test.** `tests/unit/cli/test_check.py::test_stored_failed_range_check_is_reported_until_it_is_cleared`.

@@ -16,5 +16,5 @@ chain, `check` accepts new data, as the silo does.
 
 **Cost.** `table-digest.v1` has one more byte.
 
-**Test.** `tests/cli/test_stored_state.py::test_check_compares_a_server_with_its_chain`,
+**Test.** `tests/unit/cli/test_stored_state.py::test_check_compares_a_server_with_its_chain`,
 `test_check_notices_changed_data_before_the_first_export` and `test_check_reads_the_data_by_the_rules_of_the_stored_run`

@@ -13,5 +13,5 @@ rejected `rewound-releases.v1`.
 
 **Cost.** None.
 
-**Test.** `tests/test_checker.py::test_run_under_faults_passes_and_each_corruption_fails` and
+**Test.** `tests/cluster/faults/test_checker.py::test_run_under_faults_passes_and_each_corruption_fails` and
 `test_scanner_finds_planted_plaintext`

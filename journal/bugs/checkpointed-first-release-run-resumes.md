@@ -13,4 +13,4 @@ This covers parameters in a plain list too.
 
 **Cost.** One more probe when the file is missing.
 
-**Test.** `tests/compatibility/test_upgrade_steps.py::test_run_without_a_fingerprint_is_refused_if_its_gradients_were_wrong`.
+**Test.** `tests/cluster/compatibility/test_upgrade_steps.py::test_run_without_a_fingerprint_is_refused_if_its_gradients_were_wrong`.

@@ -14,4 +14,4 @@ stays refused.
 
 **Cost.** A second probe after a mismatch. A run that trained on the wrong gradients still neither verifies nor resumes.
 
-**Test.** `tests/nn/test_torch_modules.py::test_fingerprint_of_format_2_is_accepted_if_the_outputs_are_unchanged`.
+**Test.** `tests/unit/nn/test_torch_modules.py::test_fingerprint_of_format_2_is_accepted_if_the_outputs_are_unchanged`.

@@ -26,4 +26,4 @@ clock extend it over a second loss. Covering every head until the next commit wo
 **Cost.** A new file, a suffix in a server's `rewind.v1`, and a new field in `ChainProbe` and `RewindApproval`. A halt waits for
 one file replacement on each server. A server whose disk is full at the halt stores no hash, so its clock decides.
 
-**Test.** `tests/commit/test_silo_head.py::test_restoring_both_servers_halts_until_the_table_approves`
+**Test.** `tests/unit/commit/test_silo_head.py::test_restoring_both_servers_halts_until_the_table_approves`

@@ -13,4 +13,4 @@ stored the boot ID and the start time in ticks, which still failed [across conta
 
 **Cost.** None.
 
-**Test.** `tests/cli/test_process_environment.py::test_a_clock_step_changes_neither_the_state_nor_a_wait`
+**Test.** `tests/unit/cli/test_process_environment.py::test_a_clock_step_changes_neither_the_state_nor_a_wait`

@@ -14,5 +14,5 @@ does, so every signal but SIGKILL, SIGTERM and SIGINT counts.
 
 **Cost.** None.
 
-**Test.** `tests/cli/test_process_environment.py::test_exit_status_ignores_the_standard_streams` and
+**Test.** `tests/unit/cli/test_process_environment.py::test_exit_status_ignores_the_standard_streams` and
 `test_a_child_that_always_aborts_is_not_restarted_forever`

@@ -15,4 +15,4 @@ tests now set a hostile reason after construction, so that they still reach the 
 
 **Cost.** None.
 
-**Test.** `tests/runtime/test_printable_reasons.py`
+**Test.** `tests/unit/runtime/test_printable_reasons.py`

@@ -16,4 +16,4 @@ which refuses ordinary files, and converting every form, which merges `3,1` with
 **Cost.** A new run with such cells has another digest, and `3,7` shares the category of `3.7`. Stored runs and models
 keep their rules. The graph has more nodes per hashed column; not timed.
 
-**Test.** `tests/data/test_equal_categories.py::test_comma_text_does_not_depend_on_the_numeric_cells`.
+**Test.** `tests/unit/data/test_equal_categories.py::test_comma_text_does_not_depend_on_the_numeric_cells`.

@@ -13,4 +13,4 @@ resume together, so it is taken under a lock. One chunk that alone exceeds the t
 
 **Cost.** A few more event loop iterations per chunk. Not measured.
 
-**Test.** `tests/silo/test_responsiveness.py`.
+**Test.** `tests/unit/silo/test_responsiveness.py`.

@@ -14,4 +14,4 @@ for `PAR1PAR1` after a valid footer, and the file is refused.
 
 **Cost.** One pass over the footer, and a read as large as the page indexes and Bloom filters; not measured.
 
-**Test.** `tests/data/test_reader_consistency.py::test_concatenated_parquet_files_are_refused`.
+**Test.** `tests/unit/data/test_reader_consistency.py::test_concatenated_parquet_files_are_refused`.

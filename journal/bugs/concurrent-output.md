@@ -14,4 +14,4 @@ because nothing would remove the file of a killed writer.
 
 **Cost.** None measurable.
 
-**Test.** `tests/cli/test_durable_files.py::test_overlapping_writers_each_publish_a_whole_file`
+**Test.** `tests/unit/cli/test_durable_files.py::test_overlapping_writers_each_publish_a_whole_file`

@@ -14,4 +14,4 @@ probe can hang on an iterative module.
 
 **Cost.** None.
 
-**Test.** `tests/nn/test_module_training.py::test_conditional_module_trains` is expected to fail with such a version.
+**Test.** `tests/unit/nn/test_module_training.py::test_conditional_module_trains` is expected to fail with such a version.

@@ -14,4 +14,4 @@ number from linux/tcp.h. A file in /dev/shm was rejected, because containers lim
 
 **Cost.** None.
 
-**Test.** `tests/cluster/test_python_builds.py`.
+**Test.** `tests/cluster/local_runs/test_python_builds.py`.

@@ -22,6 +22,6 @@ consents connects to the helper first, because the orchestrator ends it at once.
 
 **Cost.** If the helper is down, such a silo contacts the orchestrator up to 10 s later.
 
-**Test.** `tests/cluster/test_rewound_releases.py::test_late_replica_gets_a_second_model_to_which_every_bank_consented`,
+**Test.** `tests/cluster/releases/test_rewound_releases.py::test_late_replica_gets_a_second_model_to_which_every_bank_consented`,
 `test_finished_banks_can_repeat_a_consent_that_the_servers_lack` and
 `test_finished_bank_allows_a_second_model_only_with_the_consent_flag`.

@@ -14,7 +14,7 @@ bank had consented to the steps before it.
 
 **Cost.** None.
 
-**Test.** `tests/cluster/test_second_release.py::test_advised_steps_end_the_run_after_consent_is_withdrawn`
+**Test.** `tests/cluster/releases/test_second_release.py::test_advised_steps_end_the_run_after_consent_is_withdrawn`
 
 ## Regression through the minimums and the run table
 
@@ -28,4 +28,4 @@ advice set the minimums to 0.
 or to consent. Where the table does not approve the step, it is `consortium --release-step`. What is released is unchanged.
 The minimum of weighted rows is not applied to the advice, because the servers do not know the weights.
 
-**Test.** `tests/cluster/test_second_release.py::test_halt_advises_no_end_that_the_minimums_or_the_run_table_refuse`.
+**Test.** `tests/cluster/releases/test_second_release.py::test_halt_advises_no_end_that_the_minimums_or_the_run_table_refuse`.

@@ -14,4 +14,4 @@ nothing.
 
 **Cost.** `synth` waits for its files to reach the disk.
 
-**Test.** `tests/cli/test_durable_files.py::test_command_outputs_are_durable`
+**Test.** `tests/unit/cli/test_durable_files.py::test_command_outputs_are_durable`

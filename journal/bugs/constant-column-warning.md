@@ -13,4 +13,4 @@ bank without any value of a rare amount now gets the warning, as the documented 
 
 **Cost.** None.
 
-**Test.** `tests/cli/test_profile.py::test_constant_column_at_the_other_sides_mean_is_named`.
+**Test.** `tests/unit/cli/test_profile.py::test_constant_column_at_the_other_sides_mean_is_named`.

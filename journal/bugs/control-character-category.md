@@ -15,4 +15,4 @@ invisible characters get a profile warning.
 **Cost.** A new run with such cells has another digest. The rule belongs to category version 3, so stored runs and
 models keep their reading; the `cell_forms` fixtures of both releases test that.
 
-**Test.** `tests/data/test_equal_categories.py::test_padding_is_no_part_of_a_category`.
+**Test.** `tests/unit/data/test_equal_categories.py::test_padding_is_no_part_of_a_category`.

@@ -18,4 +18,4 @@ then needs SIGTERM; see node-misses-the-end.md. Every bank has the model by then
 wait now passes a `--rejoin-timeout`, which its harness sets to 0.
 
 **Test.**
-`tests/cluster/test_run_end.py::test_run_ends_without_a_server_process_after_the_rejoin_timeout`
+`tests/cluster/faults/test_run_end.py::test_run_ends_without_a_server_process_after_the_rejoin_timeout`

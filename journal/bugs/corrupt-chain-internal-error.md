@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/commit/test_storage_faults.py::test_a_flipped_column_type_is_repaired`
+**Test.** `tests/unit/commit/test_storage_faults.py::test_a_flipped_column_type_is_repaired`

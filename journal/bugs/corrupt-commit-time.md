@@ -14,4 +14,4 @@ but rates.
 
 **Cost.** None.
 
-**Test.** `tests/commit/test_storage_faults.py::test_an_impossible_commit_time_is_repaired`
+**Test.** `tests/unit/commit/test_storage_faults.py::test_an_impossible_commit_time_is_repaired`

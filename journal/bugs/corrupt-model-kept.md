@@ -17,5 +17,5 @@ replica's model from before a rewind is not chosen either. Files that fail are r
 
 **Cost.** `result.json` is missing while a new model is written.
 
-**Test.** `tests/cluster/test_released_model.py::test_damaged_outputs_are_rebuilt_and_never_published` and
-`tests/cluster/test_released_model.py::test_crash_leaves_no_result_of_another_model`
+**Test.** `tests/cluster/releases/test_released_model.py::test_damaged_outputs_are_rebuilt_and_never_published` and
+`tests/cluster/releases/test_released_model.py::test_crash_leaves_no_result_of_another_model`

@@ -25,5 +25,5 @@ restarts was wrong: after 200,000 steps, opening the database with the check of 
 **Cost.** About 4% more `chain.sqlite`, and one row of about 7 KB in each pruning's transaction.
 
 **Test.**
-`tests/commit/test_storage_faults.py::test_training_survives_a_corrupt_old_record_and_the_loss_of_the_other_disk`, and
-`tests/commit/test_long_chain.py::test_parity_restores_adjacent_records_that_the_peer_lacks`
+`tests/unit/commit/test_storage_faults.py::test_training_survives_a_corrupt_old_record_and_the_loss_of_the_other_disk`, and
+`tests/unit/commit/test_long_chain.py::test_parity_restores_adjacent_records_that_the_peer_lacks`

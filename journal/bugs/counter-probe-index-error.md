@@ -13,5 +13,5 @@ the outputs before and after 1,024 real calls in each mode instead.
 
 **Cost.** Up to 2,050 more calls of 16 rows for such a module. If its outputs change only after more calls than that, it passes.
 
-**Test.** `tests/nn/test_torch_modules.py::test_counter_that_indexes_a_log_is_accepted`, and the `WarmupWithLog` case of
+**Test.** `tests/unit/nn/test_torch_modules.py::test_counter_that_indexes_a_log_is_accepted`, and the `WarmupWithLog` case of
 `test_problem_that_the_initial_outputs_hide_is_refused`.

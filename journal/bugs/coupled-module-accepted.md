@@ -15,4 +15,4 @@ batch's.
 **Cost.** A few more passes when a module is constructed. A stored run or model with such a module is now refused,
 because its scores depended on the other rows.
 
-**Test.** `tests/nn/test_torch_modules.py::test_problem_that_the_initial_outputs_hide_is_refused`.
+**Test.** `tests/unit/nn/test_torch_modules.py::test_problem_that_the_initial_outputs_hide_is_refused`.

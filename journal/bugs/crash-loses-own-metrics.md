@@ -14,4 +14,4 @@ metrics.
 **Cost.** One durable file replacement per validation, not measured.
 
 **Test.**
-`tests/cluster/test_released_model.py::test_own_metrics_survive_a_restart_before_the_validation_is_applied`
+`tests/cluster/releases/test_released_model.py::test_own_metrics_survive_a_restart_before_the_validation_is_applied`

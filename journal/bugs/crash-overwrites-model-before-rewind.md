@@ -17,4 +17,4 @@ crash.
 **Cost.** Further copies of one step end in `-2`, `-3` and so on. A second fault in the retry of one export can leave a
 redundant copy.
 
-**Test.** `tests/silo/test_release_store.py`
+**Test.** `tests/unit/silo/test_release_store.py`

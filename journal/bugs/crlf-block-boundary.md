@@ -16,4 +16,4 @@ exits.
 **Cost.** One more pass in Python over a file whose declared cells contain a CR; not measured. A run that misread such a
 cell does not resume.
 
-**Test.** `tests/data/test_reader_consistency.py::test_quoted_line_ending_survives_every_block_boundary`.
+**Test.** `tests/unit/data/test_reader_consistency.py::test_quoted_line_ending_survives_every_block_boundary`.

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/nn/test_metrics.py::test_large_margins_keep_their_rank`
+**Test.** `tests/unit/nn/test_metrics.py::test_large_margins_keep_their_rank`

@@ -17,5 +17,5 @@ loses the tie.
 **Cost.** A search of the file for each column that lists a null text or has inner quotes, and a pass in Python if that
 finds a candidate; not measured. The two quoting rules belong to category version 3.
 
-**Test.** `tests/data/test_reader_consistency.py::test_unnamed_index_before_the_only_column_is_another_column` and the
+**Test.** `tests/unit/data/test_reader_consistency.py::test_unnamed_index_before_the_only_column_is_another_column` and the
 tests after it.

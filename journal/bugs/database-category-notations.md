@@ -17,4 +17,4 @@ zero padding, because `65+` is a range and not 65.
 
 [Escape sequences and the other notations](remaining-category-notations.md) that this test found have their own entry.
 
-**Test.** `tests/category_spellings.py` and `test_infinite_date_of_duckdb_equals_its_text`.
+**Test.** `tests/support/category_spellings.py` and `test_infinite_date_of_duckdb_equals_its_text`.

@@ -15,4 +15,4 @@ xfail for this had become a passing test of the limit.
 Null, numbers of up to four digits, runs of nines and dates without separators set no flag, because they occur on both sides. A duration's canonical
 text is its count of seconds, so a count beside a duration is valid and cannot be refused. Scoring would need the forms in the model file.
 
-**Tests.** `tests/data/test_cell_forms.py`.
+**Tests.** `tests/unit/data/test_cell_forms.py`.

@@ -16,5 +16,5 @@ row and a remedy. Taking the mark from the categorical cells was rejected as a g
 **Cost.** A new run with such cells has another digest. The rule belongs to category version 3, so stored runs and
 models keep their reading.
 
-**Test.** `tests/data/test_equal_categories.py::test_clear_decimal_comma_needs_no_fraction_in_a_numeric_column` and
+**Test.** `tests/unit/data/test_equal_categories.py::test_clear_decimal_comma_needs_no_fraction_in_a_numeric_column` and
 `::test_ambiguous_comma_is_refused_and_the_remedy_works`.

@@ -15,5 +15,5 @@ separate the cells.
 **Cost.** A comma-separated file without a fraction in its first block is searched for quotes, and parsed once more if
 it has any; not measured.
 
-**Test.** `tests/data/test_reader_consistency.py::test_ambiguous_number_is_refused_with_any_sign_or_space` and
+**Test.** `tests/unit/data/test_reader_consistency.py::test_ambiguous_number_is_refused_with_any_sign_or_space` and
 `::test_late_decimal_comma_is_found`.

@@ -16,5 +16,5 @@ A coordinator whose own halt was delayed exits with the error, but does not broa
 
 **Cost.** After such a halt, the remaining nodes wait for the halted server instead of exiting.
 
-**Test.** `tests/cluster/test_releases_on_full_disks.py::test_helper_with_a_full_disk_rejoins_a_restored_orchestrator` and
+**Test.** `tests/cluster/releases/test_releases_on_full_disks.py::test_helper_with_a_full_disk_rejoins_a_restored_orchestrator` and
 `test_delayed_halt_stops_no_other_node`.

@@ -13,4 +13,4 @@ files](stale-part-files.md). Spark part files directly in the data directory do 
 
 **Cost.** A run that read such rows does not resume.
 
-**Test.** `tests/data/test_directory_entries.py::test_data_directory_that_has_stale_rows_itself_is_refused`.
+**Test.** `tests/unit/data/test_directory_entries.py::test_data_directory_that_has_stale_rows_itself_is_refused`.

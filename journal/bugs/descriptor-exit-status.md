@@ -14,4 +14,4 @@ every exception, including a thread that cannot start.
 
 **Cost.** None.
 
-**Test.** `tests/cli/test_process_environment.py::test_a_lack_of_descriptors_is_transient`
+**Test.** `tests/unit/cli/test_process_environment.py::test_a_lack_of_descriptors_is_transient`

@@ -14,4 +14,4 @@ it reads as `int64`.
 **Cost.** New runs on such a column have another digest. Category version 3 is not released yet, so
 the rule joins it: a model that 0.2.0.dev1 or dev2 trained on such a column must be trained again.
 
-**Test.** `tests/data/test_equal_categories.py::test_dictionary_encoded_duration_equals_the_plain_one`
+**Test.** `tests/unit/data/test_equal_categories.py::test_dictionary_encoded_duration_equals_the_plain_one`

@@ -23,5 +23,5 @@ do](../independent-reading.md).
 **Cost.** One more small message per attempt inside a server, and a size count per queued message. Not
 measured.
 
-**Test.** `tests/tampering/test_forged_results.py`, `tests/tampering/test_messages.py`,
-`tests/runtime/test_backlog.py`
+**Test.** `tests/cluster/tampering/test_forged_results.py`, `tests/cluster/tampering/test_messages.py`,
+`tests/unit/system/test_backlog.py`

@@ -12,4 +12,4 @@
 
 **Cost.** A run that skipped such rows resumes only after they are moved away.
 
-**Test.** `tests/data/test_directory_entries.py::test_directory_is_read_whatever_its_suffix`.
+**Test.** `tests/unit/data/test_directory_entries.py::test_directory_is_read_whatever_its_suffix`.

@@ -14,4 +14,4 @@ one has lost.
 
 **Cost.** One more field in evidence version 2.
 
-**Test.** `tests/cli/test_evidence.py::test_earlier_evidence_does_not_hide_a_rollback`
+**Test.** `tests/unit/cli/test_evidence.py::test_earlier_evidence_does_not_hide_a_rollback`

@@ -13,4 +13,4 @@ the replay, it exited with 0 and kept the model of step 4 in place of 8.
 
 **Cost.** None.
 
-**Test.** `tests/silo/test_interrupted_replay.py::test_outputs_of_an_earlier_step_are_not_the_final_model`
+**Test.** `tests/unit/silo/test_interrupted_replay.py::test_outputs_of_an_earlier_step_are_not_the_final_model`

@@ -19,4 +19,4 @@ promise is that this halts, so it was reverted: a halt with a remedy costs less 
 
 **Cost.** None.
 
-**Test.** `tests/cluster/test_other_runs.py`
+**Test.** `tests/cluster/admission/test_other_runs.py`

@@ -13,4 +13,4 @@ tell](earlier-replica-before-setup.md).
 
 **Cost.** None.
 
-**Test.** `tests/cluster/test_combined_faults.py::test_failed_check_of_a_replica_with_other_data_does_not_halt_the_run`
+**Test.** `tests/cluster/faults/test_combined_faults.py::test_failed_check_of_a_replica_with_other_data_does_not_halt_the_run`

@@ -16,4 +16,4 @@ That error now names the replica and this cause.
 
 **Cost.** None.
 
-**Test.** `tests/cluster/test_shared_inputs.py::test_replica_of_an_earlier_run_does_not_halt_the_next_run`.
+**Test.** `tests/cluster/admission/test_shared_inputs.py::test_replica_of_an_earlier_run_does_not_halt_the_next_run`.

@@ -20,4 +20,4 @@ Below step 100, the range error now cautions against the release.
 
 **Cost.** None.
 
-**Test.** Expected to fail: `tests/cluster/test_release.py::test_model_of_step_1_is_not_released_without_consent`
+**Test.** Expected to fail: `tests/cluster/releases/test_release.py::test_model_of_step_1_is_not_released_without_consent`

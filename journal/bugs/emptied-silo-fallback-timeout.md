@@ -14,4 +14,4 @@ old run from bad data for a new one, so it still refuses, and says to start it a
 
 **Cost.** With one coordinator up, such data for a new run is refused only once both are.
 
-**Test.** `tests/silo/test_setup_version.py::test_emptied_silo_of_an_earlier_run_waits_for_a_late_server`.
+**Test.** `tests/unit/silo/test_setup_version.py::test_emptied_silo_of_an_earlier_run_waits_for_a_late_server`.

@@ -24,6 +24,6 @@ A restored server cannot infer consent from the chain, because the same export c
 
 **Cost.** `rewound-releases.v1` has a third element, which earlier releases ignore.
 
-**Test.** `tests/cluster/test_rewound_releases.py::test_emptied_silo_gets_the_second_model_that_its_bank_received`,
+**Test.** `tests/cluster/releases/test_rewound_releases.py::test_emptied_silo_gets_the_second_model_that_its_bank_received`,
 `test_restored_server_accepts_the_repeated_consent_of_a_finished_bank` and `tests/commit/test_stored_consents.py`.
 `test_restored_server_needs_no_repeated_consent` is expected to fail.

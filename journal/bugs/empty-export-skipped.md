@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/data/test_directory_entries.py::test_export_without_parts_is_refused_beside_any_other_file`.
+**Test.** `tests/unit/data/test_directory_entries.py::test_export_without_parts_is_refused_beside_any_other_file`.

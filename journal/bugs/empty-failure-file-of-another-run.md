@@ -13,4 +13,4 @@ with "a range check failed, and its file is corrupt". A restart of the failed ru
 
 **Cost.** A new file name, which earlier releases ignore.
 
-**Test.** `tests/runtime/test_failed_check_file.py`.
+**Test.** `tests/unit/runtime/test_failed_check_file.py`.

@@ -14,4 +14,4 @@ nodes.
 
 **Cost.** Two fsync calls per file at start-up.
 
-**Test.** `tests/cli/test_durable_files.py::test_checked_file_is_durable_once_read`
+**Test.** `tests/unit/cli/test_durable_files.py::test_checked_file_is_durable_once_read`

@@ -18,4 +18,4 @@ protocol exchange, and was not built.
 
 **Workaround.** Delete `finished.v1` at every node. Without every bank's consent, that adds no validation.
 
-**Test.** `tests/cluster/test_omitted_validation.py`. Its first test is expected to fail, and the second covers the workaround.
+**Test.** `tests/cluster/validation/test_omitted_validation.py`. Its first test is expected to fail, and the second covers the workaround.

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/test_version.py::test_version_exceeds_every_earlier_release`
+**Test.** `tests/unit/repository/test_version.py::test_version_exceeds_every_earlier_release`

@@ -19,6 +19,6 @@ The head's setup record must now be the servers'.
 **Cost.** Evidence has version 3, and a head slot 9 more bytes. The comparison uses two hosts' clocks. A running,
 restored server whose clock is behind by more than the time since the lost commit would pass; a stopped one never does.
 
-**Test.** `tests/cli/test_evidence.py::test_evidence_from_different_steps_of_a_healthy_run_passes`,
+**Test.** `tests/unit/cli/test_evidence.py::test_evidence_from_different_steps_of_a_healthy_run_passes`,
 `test_a_silo_may_have_seen_records_since_the_servers_wrote_their_evidence` and
 `test_restored_servers_fail_the_audit_while_they_run`

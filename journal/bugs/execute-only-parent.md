@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/cli/test_ownership.py::test_a_node_starts_below_a_directory_that_it_cannot_read`
+**Test.** `tests/unit/cli/test_ownership.py::test_a_node_starts_below_a_directory_that_it_cannot_read`

@@ -16,4 +16,4 @@ position, and an export checks the weights' own step.
 
 **Cost.** An interrupted replay receives those validations again.
 
-**Test.** `tests/silo/test_skipping_replay.py::test_export_never_uses_the_weights_of_another_step`
+**Test.** `tests/unit/silo/test_skipping_replay.py::test_export_never_uses_the_weights_of_another_step`

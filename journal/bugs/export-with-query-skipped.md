@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/compatibility/test_upgrade_steps.py::test_manifest_beside_a_script_marks_no_export`
+**Test.** `tests/cluster/compatibility/test_upgrade_steps.py::test_manifest_beside_a_script_marks_no_export`

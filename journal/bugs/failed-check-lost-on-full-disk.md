@@ -14,4 +14,4 @@ too, the other parties' files remain.
 
 **Cost.** After a restart, the error says that the disk was full, and not which check failed.
 
-**Test.** `tests/runtime/test_failed_check_file.py`.
+**Test.** `tests/unit/runtime/test_failed_check_file.py`.

@@ -19,5 +19,5 @@ the log entry and the file. Altering every attempt was rejected, because a secon
 
 **Cost.** None.
 
-**Test.** In `tests/tampering/test_failed_checks.py`, that test and `test_no_substitute_continues_for_a_bank_whose_check_failed`
+**Test.** In `tests/cluster/tampering/test_failed_checks.py`, that test and `test_no_substitute_continues_for_a_bank_whose_check_failed`
 each passed 160 of 160 runs with pauses.

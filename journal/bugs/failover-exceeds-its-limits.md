@@ -32,12 +32,12 @@ The rest was not attempted.
 
 **Test.** `tests/simulation/test_failover.py::test_failover_from_a_silent_link_takes_under_2_seconds`,
 `tests/simulation/test_pauses.py::test_gap_is_under_half_a_second_with_steps_of_300_ms` and
-`tests/net/test_busy_process.py::test_native_computation_that_holds_the_gil_keeps_its_connections` are expected to fail.
+`tests/unit/net/test_busy_process.py::test_native_computation_that_holds_the_gil_keeps_its_connections` are expected to fail.
 So are these:
 
 - `tests/simulation/test_server_faults.py::test_empty_coordinator_recovers_within_2_seconds_on_loaded_machines` models
   the load as 10 ms per event loop iteration. A step then takes 0.61 s, and the recovery 2.56 s.
-- `tests/commit/test_long_chain.py::test_an_empty_server_awaits_as_many_records_after_any_step_count` counts the records
+- `tests/unit/commit/test_long_chain.py::test_an_empty_server_awaits_as_many_records_after_any_step_count` counts the records
   that are copied before the next commit.
-- `tests/net/test_retransmission.py::test_segment_is_retransmitted_soon_after_a_partition_on_an_older_kernel`.
-- `tests/net/test_heartbeats.py::test_busy_loop_loses_its_connections_within_a_minute`.
+- `tests/unit/net/test_retransmission.py::test_segment_is_retransmitted_soon_after_a_partition_on_an_older_kernel`.
+- `tests/unit/net/test_heartbeats.py::test_busy_loop_loses_its_connections_within_a_minute`.

@@ -14,4 +14,4 @@ loss can still take one that was appended during the last fsync.
 
 **Cost.** Up to one fsync per seed, outside the step's path.
 
-**Test.** `tests/commit/test_audit.py::test_a_fingerprint_becomes_durable_while_the_node_runs`
+**Test.** `tests/unit/audit/test_audit.py::test_a_fingerprint_becomes_durable_while_the_node_runs`

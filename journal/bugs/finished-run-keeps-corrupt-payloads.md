@@ -17,5 +17,5 @@ last.
 
 **Cost.** A restart of a finished run reads the whole chain once.
 
-**Test.** `tests/cluster/test_finished_run_damage.py::test_restart_repairs_corrupt_payloads_and_records`, and
-`tests/commit/test_damaged_evidence.py`
+**Test.** `tests/cluster/storage/test_finished_run_damage.py::test_restart_repairs_corrupt_payloads_and_records`, and
+`tests/unit/audit/test_damaged_evidence.py`

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/cluster/test_combined_faults.py::test_finished_run_repairs_its_setup_record`
+**Test.** `tests/cluster/faults/test_combined_faults.py::test_finished_run_repairs_its_setup_record`

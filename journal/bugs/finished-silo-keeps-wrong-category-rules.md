@@ -16,5 +16,5 @@ fails if they differ.
 **Cost.** Every finished 6bd944d run with categorical columns is replayed once, if its nodes are started again. Without both
 coordinators, the silo still exits with 0 and keeps its file. A replaced file with other rules remains as `model-before-rewind-STEP.safetensors`.
 
-**Tests.** `tests/compatibility/test_stored_inputs.py::test_finished_silo_rebuilds_a_model_with_wrong_category_rules` and
+**Tests.** `tests/cluster/compatibility/test_stored_inputs.py::test_finished_silo_rebuilds_a_model_with_wrong_category_rules` and
 `test_verify_refuses_a_model_with_wrong_category_rules`.

@@ -14,4 +14,4 @@ correct it.
 
 **Cost.** None. The status file stays old or missing until that restart.
 
-**Test.** `tests/cluster/test_run_end.py::test_finished_silo_reports_the_last_step_after_losing_its_status`.
+**Test.** `tests/cluster/faults/test_run_end.py::test_finished_silo_reports_the_last_step_after_losing_its_status`.

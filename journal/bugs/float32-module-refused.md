@@ -15,5 +15,5 @@ the other rows while the tested ones keep their indexes, and still requires 1e-9
 
 **Cost.** Twelve more calls of 16 rows per probe. A module that routes rows by their values into a float32 function was [still refused](masked-float32-module-refused.md).
 
-**Test.** `tests/nn/test_torch_modules.py::test_module_with_a_float32_function_is_accepted_with_any_seed`, and the `WeakRowCoupling` case of
+**Test.** `tests/unit/nn/test_torch_modules.py::test_module_with_a_float32_function_is_accepted_with_any_seed`, and the `WeakRowCoupling` case of
 `test_problem_that_the_initial_outputs_hide_is_refused`.

@@ -17,4 +17,4 @@ The first version kept the ignored file, which counted again after the database 
 
 **Cost.** None. A file of an earlier release counts for any run.
 
-**Test.** `tests/cli/test_stored_state.py::test_restore_in_place_ignores_the_failed_check_of_another_run`
+**Test.** `tests/unit/cli/test_stored_state.py::test_restore_in_place_ignores_the_failed_check_of_another_run`

@@ -20,6 +20,6 @@ run's `failed-check.v1` has [its own fix](foreign-failed-check.md).
 **Cost.** The first start after the upgrade replays from the newest checkpoint. The hello and `SessionConfig` each have
 one more field.
 
-**Test.** `tests/silo/test_foreign_files.py::test_snapshot_of_another_run_is_discarded`,
+**Test.** `tests/unit/silo/test_foreign_files.py::test_snapshot_of_another_run_is_discarded`,
 `test_snapshot_of_an_abandoned_fork_is_discarded_at_its_successor`, and
-`tests/cluster/test_finished_run_damage.py::test_restore_in_place_drops_the_validations_of_another_run`
+`tests/cluster/storage/test_finished_run_damage.py::test_restore_in_place_drops_the_validations_of_another_run`

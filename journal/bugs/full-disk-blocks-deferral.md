@@ -15,4 +15,4 @@ created at start-up. The same run then committed 476 steps.
 
 **Cost.** A silo that never had space for the empty file still cannot take part in a deferred step.
 
-**Test.** `tests/training/test_plan_history.py::test_silo_with_a_full_disk_takes_part_and_reports_no_outdated_plans`
+**Test.** `tests/unit/training/test_plan_history.py::test_silo_with_a_full_disk_takes_part_and_reports_no_outdated_plans`

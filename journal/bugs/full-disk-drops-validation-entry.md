@@ -14,4 +14,4 @@ own metrics.
 
 **Cost.** None.
 
-**Test.** `tests/silo/test_validation_log.py::test_entry_is_written_once_the_disk_has_space`
+**Test.** `tests/unit/silo/test_validation_log.py::test_entry_is_written_once_the_disk_has_space`

@@ -15,4 +15,4 @@ data that never reached the disk.
 
 **Cost.** A 1 MiB write after an error. If space returns between the two attempts, the error is still final.
 
-**Test.** `tests/commit/test_storage_faults.py::test_sqlite_errors_are_classified_by_their_errno`
+**Test.** `tests/unit/commit/test_storage_faults.py::test_sqlite_errors_are_classified_by_their_errno`

@@ -13,4 +13,4 @@ missing.
 
 **Cost.** None.
 
-**Test.** `tests/commit/test_storage_faults.py::test_a_full_disk_at_the_end_of_a_repair_loses_no_record`
+**Test.** `tests/unit/commit/test_storage_faults.py::test_a_full_disk_at_the_end_of_a_repair_loses_no_record`

@@ -17,4 +17,4 @@ Discarding before the head store's check was rejected: the step would wait for s
 
 **Cost.** None.
 
-**Test.** The two `full_disk` tests in `tests/silo/test_interrupted_release.py`.
+**Test.** The two `full_disk` tests in `tests/unit/silo/test_interrupted_release.py`.

@@ -16,4 +16,4 @@ ahead, so that would take a native TLS sender or a second process with its own c
 
 **Cost.** A partition of such a process is detected later, until it restarts. The greeting has a new field.
 
-**Test.** `tests/net/test_busy_process.py::test_native_computation_in_every_attempt_is_not_retried_forever`
+**Test.** `tests/unit/net/test_busy_process.py::test_native_computation_in_every_attempt_is_not_retried_forever`

@@ -15,4 +15,4 @@ so less noise needs wider words.
 
 **Cost.** None.
 
-**Test.** `tests/nn/test_gradient_bound.py::test_gradient_with_large_weights_is_within_tolerance`.
+**Test.** `tests/unit/nn/test_gradient_bound.py::test_gradient_with_large_weights_is_within_tolerance`.

@@ -14,7 +14,7 @@ the first layer's inputs were as large as hidden activations. The row limit fell
 limit follows from the first layer's input norm. Deeper models never change their plan. Buying the room with a coarser
 loss gradient was rejected, because it undoes the reason for the plan.
 
-**Cost.** None: the scales are the same. The search for undetected overflows in `tests/nn/test_scales.py` covers the
+**Cost.** None: the scales are the same. The search for undetected overflows in `tests/unit/nn/test_scales.py` covers the
 wider limits.
 
-**Test.** `tests/nn/test_precision_settings.py::test_larger_gradient_scale_widens_the_limits`.
+**Test.** `tests/unit/nn/test_precision_settings.py::test_larger_gradient_scale_widens_the_limits`.

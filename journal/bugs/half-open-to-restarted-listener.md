@@ -15,4 +15,4 @@ connection.
 
 **Cost.** One handshake per silence. The greeting has a nonce.
 
-**Test.** `tests/net/test_restarted_listener.py`.
+**Test.** `tests/unit/net/test_restarted_listener.py`.

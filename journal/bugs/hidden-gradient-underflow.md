@@ -14,4 +14,4 @@ gradient is rounded. It is about uniform, linear in the shares, and depends only
 
 **Cost.** New runs with such a scale and truncations have another digest. Steps per minute were not measured.
 
-**Test.** `tests/nn/test_precision_settings.py::test_large_gradient_scale_keeps_hidden_gradients_below_the_resolution`.
+**Test.** `tests/unit/nn/test_precision_settings.py::test_large_gradient_scale_keeps_hidden_gradients_below_the_resolution`.

@@ -7,4 +7,4 @@ The warning was only in the bank's `node.log`. The bounds still enclosed the exa
 
 **Fix.** `local` prints each bank's warning, which now names a remedy.
 
-**Test.** `tests/cluster/test_ranking_metrics.py::test_local_run_prints_a_warning_if_the_bounds_may_not_hold`.
+**Test.** `tests/cluster/validation/test_ranking_metrics.py::test_local_run_prints_a_warning_if_the_bounds_may_not_hold`.

@@ -15,4 +15,4 @@ with both `train/` and `test/` parts is documented input, and gets a warning.
 
 **Cost.** A real bank named `test` needs another name in a new run.
 
-**Test.** `tests/data/test_directory_entries.py::test_held_out_rows_and_copies_are_not_a_silo`.
+**Test.** `tests/unit/data/test_directory_entries.py::test_held_out_rows_and_copies_are_not_a_silo`.

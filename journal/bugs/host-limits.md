@@ -16,4 +16,4 @@ from 30 days before a certificate expires.
 
 **Cost.** A server's process does not start below 48 descriptors, plus one per silo and three per worker.
 
-**Test.** `tests/cli/test_host_limits.py`.
+**Test.** `tests/unit/cli/test_host_limits.py`.

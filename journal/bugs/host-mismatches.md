@@ -10,4 +10,4 @@
 With three silos on one shared machine, the next step committed 0.58, 0.68 and 0.82 s after the last server process logged `start`
 following a 12 s outage, and 0.36, 0.42 and 0.65 s following an immediate restart.
 
-Tests: tests/runtime/test_process_limits.py and tests/cluster/test_bank_security.py.
+Tests: tests/unit/runtime/test_process_limits.py and tests/cluster/network/test_bank_security.py.

@@ -10,4 +10,4 @@ fixed-size binary column.
 
 **Fix.** CSV output formats each batch by its own type. Parquet output accepts only casts that keep the value.
 
-**Test.** `tests/test_id_columns.py::test_part_file_with_another_type_changes_no_id`
+**Test.** `tests/unit/inference/test_id_columns.py::test_part_file_with_another_type_changes_no_id`

@@ -6,10 +6,10 @@
 
 **Symptom.** An emulated power loss after `keygen` or `local` removed the storage key, and with it the run.
 
-**Cause.** `net/identity.py` fsynced the new directory but not its parent.
+**Cause.** `net/identities/identity.py` fsynced the new directory but not its parent.
 
 **Fix.** It uses `atomic_file.create_directory`.
 
 **Cost.** One directory fsync per ancestor and identity.
 
-**Test.** `tests/cli/test_durable_files.py::test_command_outputs_are_durable`
+**Test.** `tests/unit/cli/test_durable_files.py::test_command_outputs_are_durable`

@@ -14,4 +14,4 @@ lacked `-P`.
 
 **Cost.** A PyTorch factory that only the working directory made importable now needs `PYTHONPATH`.
 
-**Test.** `tests/tampering/test_working_directory.py`
+**Test.** `tests/cluster/tampering/test_working_directory.py`

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/cli/test_process_environment.py::test_interrupt_during_the_import_of_a_command_prints_no_traceback`
+**Test.** `tests/unit/cli/test_process_environment.py::test_interrupt_during_the_import_of_a_command_prints_no_traceback`

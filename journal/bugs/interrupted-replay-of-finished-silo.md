@@ -14,4 +14,4 @@
 
 **Cost.** One more read of `result.json` per export.
 
-**Test.** `tests/silo/test_interrupted_replay.py::test_failed_rewrite_of_the_final_model_keeps_the_silo_finished`.
+**Test.** `tests/unit/silo/test_interrupted_replay.py::test_failed_rewrite_of_the_final_model_keeps_the_silo_finished`.

@@ -14,4 +14,4 @@ equal copy was rejected, because it could be that of a real rewind.
 
 **Cost.** An export is decoded twice; not measured.
 
-**Test.** `tests/silo/test_release_store.py::test_interrupted_rewrite_of_the_same_model_leaves_no_copy`
+**Test.** `tests/unit/silo/test_release_store.py::test_interrupted_rewrite_of_the_same_model_leaves_no_copy`

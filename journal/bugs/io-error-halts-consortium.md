@@ -15,4 +15,4 @@ it as any absent bank.
 
 **Cost.** A single I/O error there ends the silo, although a retry might succeed.
 
-**Test.** `tests/cluster/test_silo_io_error.py`.
+**Test.** `tests/cluster/storage/test_silo_io_error.py`.

@@ -16,4 +16,4 @@ loss first. A key update would let the attempt finish, but the OpenSSL binding l
 
 **Cost.** A silo whose child process is the sender exits only after five such failures of that child.
 
-**Test.** `tests/net/test_key_limit.py::test_validation_above_the_limit_ends_with_its_cause`.
+**Test.** `tests/unit/net/test_key_limit.py::test_validation_above_the_limit_ends_with_its_cause`.

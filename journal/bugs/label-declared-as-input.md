@@ -12,4 +12,4 @@
 
 **Cost.** Such a job, and a model that was trained with it, are refused.
 
-**Test.** `tests/data/test_unusual_cells.py::test_column_cannot_be_declared_twice_with_other_spaces`.
+**Test.** `tests/unit/data/test_unusual_cells.py::test_column_cannot_be_declared_twice_with_other_spaces`.

@@ -30,4 +30,4 @@ Fusing only where the first plan's limits held was the other option. It would ha
 | `fraud-team`, `pos_weight` 1,000, `lr` 0.01, 20,000 rows, 15 steps | 4.2e-3 | 2.4e-2 |
 | The same with `pos_weight` 256 | 3.6e-3 | 2.3e-2 |
 
-**Test.** `tests/nn/test_fused_layers.py::test_a_large_batch_has_at_least_the_limits_of_a_stored_run`.
+**Test.** `tests/unit/nn/test_fused_layers.py::test_a_large_batch_has_at_least_the_limits_of_a_stored_run`.

@@ -15,4 +15,4 @@ the bits from the activations was not chosen, because that would erase small fea
 
 **Cost.** New runs of those jobs have another digest. One more pass over each gradient matrix, not timed.
 
-**Test.** `tests/nn/test_update_tolerance.py::test_large_batch_keeps_row_gradients_below_the_resolution`.
+**Test.** `tests/unit/nn/test_update_tolerance.py::test_large_batch_keeps_row_gradients_below_the_resolution`.

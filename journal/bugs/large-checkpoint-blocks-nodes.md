@@ -25,5 +25,5 @@ Before the last two fixes and the allocation's, one run killed the active orches
 
 **What remains.** Each bank blocks for about 2.5 s to verify the checkpoint, and for about 10 s to write an export's files.
 
-**Tests.** `tests/net/test_large_payloads.py`, `tests/commit/test_long_writes.py`, `tests/silo/test_state_upload.py`, and
-`test_checkpoint_in_parts_reaches_the_standbys_an_empty_server_and_an_empty_silo` in `tests/cluster/test_sparse_embeddings.py`.
+**Tests.** `tests/unit/net/test_large_payloads.py`, `tests/unit/commit/test_long_writes.py`, `tests/unit/silo/test_state_upload.py`, and
+`test_checkpoint_in_parts_reaches_the_standbys_an_empty_server_and_an_empty_silo` in `tests/cluster/training/test_sparse_embeddings.py`.

@@ -16,4 +16,4 @@ digests, but cannot work for float32. Such identifiers have lost digits, so they
 models keep their reading; the `cell_forms` fixtures of both releases test that.
 Loading 701,583 rows with a hashed column of amounts took 3.1 to 3.5 s of CPU time instead of 2.2 to 2.6 (three pairs).
 
-**Test.** `tests/data/test_equal_categories.py::test_large_float_equals_its_shortest_text`.
+**Test.** `tests/unit/data/test_equal_categories.py::test_large_float_equals_its_shortest_text`.

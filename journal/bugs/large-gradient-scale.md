@@ -17,5 +17,5 @@ More than 256 times the default is refused. Class weights of `cross_entropy` tha
 
 **Cost.** New runs with a scale above the default can have another digest, and can lose the fused layers; not timed.
 
-**Test.** `tests/nn/test_update_tolerance.py::test_large_gradient_scale_is_within_tolerance` and
-`tests/cli/test_budget_refusal.py::test_job_with_too_coarse_gradients_is_refused`.
+**Test.** `tests/unit/nn/test_update_tolerance.py::test_large_gradient_scale_is_within_tolerance` and
+`tests/unit/cli/test_budget_refusal.py::test_job_with_too_coarse_gradients_is_refused`.

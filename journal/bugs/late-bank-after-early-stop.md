@@ -14,4 +14,4 @@ that step. No step commits before every bank has connected, as before.
 **Cost.** None.
 
 **Test.**
-`tests/cluster/test_released_model.py::test_coordinators_alone_serve_a_late_bank_after_early_stopping`
+`tests/cluster/releases/test_released_model.py::test_coordinators_alone_serve_a_late_bank_after_early_stopping`

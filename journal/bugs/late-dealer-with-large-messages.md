@@ -22,4 +22,4 @@ attempts' queued material. Removing that material from the send queues was not a
 **Cost.** One copy of that material at the dealer, and about 50 more messages per validation. A dealer at 1 to 3 Mbit/s keeps a
 validation even if its standby has a faster link.
 
-**Test.** `test_dealer_with_a_500_kilobit_uplink_gets_a_reply_before_it_is_late` and `tests/runtime/test_upload_progress.py`.
+**Test.** `test_dealer_with_a_500_kilobit_uplink_gets_a_reply_before_it_is_late` and `tests/unit/runtime/test_upload_progress.py`.

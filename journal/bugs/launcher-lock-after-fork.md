@@ -13,4 +13,4 @@ alive after SIGKILL.
 
 **Cost.** None.
 
-**Test.** `tests/cluster/test_local_recovery.py::test_a_forked_process_does_not_keep_the_run_locked`
+**Test.** `tests/cluster/local_runs/test_local_recovery.py::test_a_forked_process_does_not_keep_the_run_locked`

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/data/test_unusual_cells.py::test_listed_integer_may_exceed_64_bits`.
+**Test.** `tests/unit/data/test_unusual_cells.py::test_listed_integer_may_exceed_64_bits`.

@@ -13,4 +13,4 @@ step, before the node could repair it.
 
 **Cost.** None.
 
-**Test.** `tests/cluster/test_local_recovery.py::test_local_resumes_after_damage_to_the_orchestrator`
+**Test.** `tests/cluster/local_runs/test_local_recovery.py::test_local_resumes_after_damage_to_the_orchestrator`

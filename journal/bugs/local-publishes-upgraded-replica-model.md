@@ -13,4 +13,4 @@ Otherwise it already required the replica to finish.
 
 **Cost.** None.
 
-**Test.** `tests/cluster/test_released_model.py::test_rewind_replaces_the_abandoned_model_and_validations`.
+**Test.** `tests/cluster/releases/test_released_model.py::test_rewind_replaces_the_abandoned_model_and_validations`.

@@ -12,4 +12,4 @@
 
 **Cost.** A third sequential fsync per commit.
 
-**Test.** `tests/commit/test_storage_faults.py::test_the_orchestrator_fsyncs_each_transaction_before_it_reports_a_step`
+**Test.** `tests/unit/commit/test_storage_faults.py::test_the_orchestrator_fsyncs_each_transaction_before_it_reports_a_step`

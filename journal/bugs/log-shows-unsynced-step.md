@@ -12,4 +12,4 @@
 
 **Cost.** One fsync per read.
 
-**Test.** `tests/commit/test_storage_faults.py::test_a_killed_servers_log_is_durable_once_it_is_shown`
+**Test.** `tests/unit/commit/test_storage_faults.py::test_a_killed_servers_log_is_durable_once_it_is_shown`

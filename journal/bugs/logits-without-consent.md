@@ -17,5 +17,5 @@ sends logits needs the option. The independent `secrecy` test found that a bank'
 **Cost.** Such jobs take 1.6 to 15 times as long per step on one machine, and 100 to 1,000 more rounds between the servers, even if every
 bank consents. A run that an earlier release began has already given the banks the logits of its earlier steps.
 
-**Test.** `tests/cli/test_gradient_sharing.py::test_job_without_silo_weights_needs_no_option`, `tests/privacy/test_silo_view.py`,
-`tests/cluster/test_private_jobs.py` and `tests/nn/test_shared_loss.py`
+**Test.** `tests/unit/cli/test_gradient_sharing.py::test_job_without_silo_weights_needs_no_option`, `tests/cluster/privacy/test_silo_view.py`,
+`tests/cluster/training/test_private_jobs.py` and `tests/unit/nn/test_shared_loss.py`

@@ -24,6 +24,6 @@ a plan, it is forgotten. The helper does not know a bank's replica count, so it 
 [keeps its plans in memory](full-disk-blocks-deferral.md). After the servers reconnect, the first step waits if the absent banks could fill a batch. The hello has a
 new field.
 
-**Test.** `tests/cluster/test_plan_history.py::test_helper_with_a_lost_history_refuses_a_third_plan` and
-`tests/training/test_plan_history.py`. The loss of every copy is a limit, stated in docs/slow-banks.md:
+**Test.** `tests/cluster/slow_banks/test_plan_history.py::test_helper_with_a_lost_history_refuses_a_third_plan` and
+`tests/unit/training/test_plan_history.py`. The loss of every copy is a limit, stated in docs/slow-banks.md:
 `test_loss_of_every_copy_of_the_plans_admits_only_two_more`.

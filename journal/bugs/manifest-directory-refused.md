@@ -12,4 +12,4 @@
 
 **Cost.** A new run still refuses a directory with a manifest and no script, which could be a bank's failed export.
 
-**Test.** `tests/compatibility/test_upgrade_steps.py::test_manifest_beside_a_script_marks_no_export`.
+**Test.** `tests/cluster/compatibility/test_upgrade_steps.py::test_manifest_beside_a_script_marks_no_export`.

@@ -16,5 +16,5 @@ the recall of a model whose scores really tie.
 loss and accuracy, so the finder's script, which expects the three metrics for 1,000 classes, fails on their absence. With
 `--classes 128` its errors are at most 0.0011, against its tolerance of 0.01.
 
-**Test.** `tests/nn/test_metrics.py::test_multiclass_metrics_are_close_to_scikit_learn` and
+**Test.** `tests/unit/nn/test_metrics.py::test_multiclass_metrics_are_close_to_scikit_learn` and
 `test_no_ranking_metric_is_reported_from_coarse_bins`

@@ -14,5 +14,5 @@ the other rows. The wider tolerance alone would accept a weak coupling behind a 
 
 **Cost.** The probe misses a coupling that is below 2e-6, has no gradient, and is in a module with a float32 tensor.
 
-**Test.** The `Float32Expert` case of `tests/nn/test_torch_modules.py::test_module_with_a_float32_function_is_accepted_with_any_seed`. The
+**Test.** The `Float32Expert` case of `tests/unit/nn/test_torch_modules.py::test_module_with_a_float32_function_is_accepted_with_any_seed`. The
 `WeakFloat32Coupling` and `WeakDetachedCoupling` cases of `test_problem_that_the_initial_outputs_hide_is_refused` guard the two conditions.

@@ -18,4 +18,4 @@ address-space limit are not addressed; a supervisor restarts such a node.
 
 **Cost.** None expected; not measured.
 
-**Test.** `tests/net/test_memory_errors.py`
+**Test.** `tests/unit/net/test_memory_errors.py`

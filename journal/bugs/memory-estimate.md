@@ -27,6 +27,6 @@ and it is not known to be a lower bound on slow links.
 
 **Cost.** A silo with little memory computes with fewer processes.
 
-**Test.** In `tests/runtime/test_memory_estimate.py`: `test_worker_is_refused_if_its_share_of_the_batch_does_not_fit`,
+**Test.** In `tests/unit/runtime/test_memory_estimate.py`: `test_worker_is_refused_if_its_share_of_the_batch_does_not_fit`,
 `test_estimate_covers_a_silo_with_child_processes` and `test_silo_starts_only_the_child_processes_that_fit`.
 `test_estimate_covers_the_peak_of_a_silo` and `test_estimate_of_a_worker_counts_the_window_of_every_silo` cover the budget.

@@ -32,6 +32,6 @@ which fails `test_the_same_table_has_the_batches_of_a_first_run_under_any_cut`.
 runs too. Such a new run has another digest than before. Protocol 9 carries the setup version, and a silo of a run with setup
 version 4 scans its files once more.
 
-**Test.** `tests/test_warm_start.py::test_merger_that_drops_a_row_is_not_validated_on_trained_rows` and the four tests after it, and
+**Test.** `tests/cluster/continued_runs/test_warm_start.py::test_merger_that_drops_a_row_is_not_validated_on_trained_rows` and the four tests after it, and
 `tests/data/test_validation_split.py::test_returning_bank_has_no_held_out_rows_after_a_new_name_may_have_trained_on_them`. The open
 case is `test_new_banks_may_have_as_many_rows_together_as_a_departed_bank`.

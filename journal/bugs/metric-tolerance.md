@@ -9,7 +9,7 @@ deviation of 0.05, average precision is off by up to 0.05, and early stopping ca
 
 **Cause.** Rows in one bin count as tied, and one tied positive moves recall by 1 / positive_count.
 
-**Fix.** A second sum in the same attempt (`nn/sub_bins.py`). The participants get the summed histograms before the commit. Each
+**Fix.** A second sum in the same attempt (`nn/metrics/sub_bins.py`). The participants get the summed histograms before the commit. Each
 derives the same 16,384 sub-bins per class from them: one per occupied bin, a quarter of the rest for the bin at the recall
 threshold, and the others by the square root of each bin's possible error. The [reduction on shares](validation-logits.md) turns
 the summed counts into three numerators per class, and the banks get only those. A bank's own metrics use the same code in
@@ -80,4 +80,4 @@ A bank sees the histograms of an aborted validation, and the metrics tell it abo
 dealer sees the summed sub-bin counts. A silo of a run with setup version 3 scans its files once more. A new run with early stopping
 on a ranking metric can end at another step.
 
-**Test.** `tests/nn/test_metric_bounds.py`, `tests/nn/test_sub_bins.py` and `tests/cluster/test_ranking_metrics.py`.
+**Test.** `tests/unit/nn/test_metric_bounds.py`, `tests/unit/nn/test_sub_bins.py` and `tests/cluster/validation/test_ranking_metrics.py`.

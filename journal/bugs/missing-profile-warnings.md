@@ -16,5 +16,5 @@ finds only an exact copy, so a silo with a validation file also keeps each table
 **Cost.** That version measured 1.1 to 1.6 times the scan's CPU time for text columns and small tables, before
 optimizations that are not included here; not measured again.
 
-**Test.** `tests/cli/test_profile.py::test_code_for_a_missing_number_is_named`,
+**Test.** `tests/unit/cli/test_profile.py::test_code_for_a_missing_number_is_named`,
 `::test_validation_file_that_repeats_training_rows_is_named` and the cases above them.

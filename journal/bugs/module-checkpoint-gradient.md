@@ -15,4 +15,4 @@ of 6bd944d.
 
 **Cost.** Backward passes of one process no longer overlap, which affects the reference's threads. Not timed.
 
-**Test.** `tests/nn/test_torch_modules.py::test_both_passes_use_the_given_weights`.
+**Test.** `tests/unit/nn/test_torch_modules.py::test_both_passes_use_the_given_weights`.

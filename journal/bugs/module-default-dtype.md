@@ -15,4 +15,4 @@ without a gradient gives zeros.
 
 **Cost.** None.
 
-**Test.** `tests/nn/test_torch_modules.py::test_both_passes_use_the_given_weights`.
+**Test.** `tests/unit/nn/test_torch_modules.py::test_both_passes_use_the_given_weights`.

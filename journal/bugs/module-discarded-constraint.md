@@ -20,5 +20,5 @@ in its input, which differ between silos.
 **Cost.** A silo constructs each module once more at start-up. A bound within the probe's range is refused even if training
 would not reach it. A wider bound is not detected, nor a constraint that only other inputs trigger.
 
-**Test.** `tests/nn/test_module_training.py::test_only_a_new_run_is_refused`.
+**Test.** `tests/unit/nn/test_module_training.py::test_only_a_new_run_is_refused`.
 `test_constraint_outside_the_probe_range_is_refused` is expected to fail.

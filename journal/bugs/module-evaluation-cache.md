@@ -17,5 +17,5 @@ compares an evaluation at noisy weights with that of a second module, and refuse
 **Cost.** Such a cache is computed once per chunk. Not timed. A stored run or model is refused if its module never clears the cache, or
 changes its parameters in `train(False)`; their scores were wrong.
 
-**Test.** `tests/nn/test_torch_modules.py::test_evaluation_uses_the_given_weights` and
+**Test.** `tests/unit/nn/test_torch_modules.py::test_evaluation_uses_the_given_weights` and
 `test_problem_that_the_initial_outputs_hide_is_refused`.

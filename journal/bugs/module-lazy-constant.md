@@ -14,4 +14,4 @@ weights from its first batch, so the first two outputs are compared.
 
 **Cost.** Six more calls per probe. Such a module's fingerprint can differ from that of 0.2.0.dev1 and dev2.
 
-**Test.** `tests/nn/test_lazy_constants.py`
+**Test.** `tests/unit/nn/test_lazy_constants.py`

@@ -12,4 +12,4 @@
 
 **Cost.** A server could repeat a guess against a module whose allocations depend on its values. Each attempt is logged.
 
-**Test.** `tests/nn/test_module_memory.py`.
+**Test.** `tests/unit/nn/test_module_memory.py`.

@@ -21,5 +21,5 @@ now also passes a zero gradient, with inputs up to 128. Scaling every module was
 **Cost.** About ten passes of 16 rows before a process's first step. A module that the probe flags runs both passes twice per
 chunk, and keeps the unscaled result if it is within 1e-5 of the scaled one, so an inactive clamp does not change a digest.
 
-**Test.** `tests/nn/test_module_training.py::test_training_matches_pytorch` and `test_penalty_on_large_activations_is_scaled`.
+**Test.** `tests/unit/nn/test_module_training.py::test_training_matches_pytorch` and `test_penalty_on_large_activations_is_scaled`.
 `test_penalty_outside_the_probe_range_is_scaled` is expected to fail.

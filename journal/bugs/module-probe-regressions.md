@@ -17,4 +17,4 @@ Training passes stop at 16 times the module's usual operator count. Additivity i
 **Cost.** A constraint is not detected with weights for which the module raises or reaches the operator limit.
 Only PyTorch 2.13 was tested.
 
-**Test.** `tests/nn/test_module_training.py::test_setup_version_5_changes_only_a_nonlinear_backward_pass`.
+**Test.** `tests/unit/nn/test_module_training.py::test_setup_version_5_changes_only_a_nonlinear_backward_pass`.

@@ -15,4 +15,4 @@ inside the module and cancel in every weight would escape it, without an overflo
 **Cost.** A new run can be refused where a large bank trained before. Runs of setup versions 1 and 2 keep the old check,
 so that they verify.
 
-**Test.** `tests/nn/test_torch_modules.py::test_range_error_does_not_depend_on_the_cut`.
+**Test.** `tests/unit/nn/test_torch_modules.py::test_range_error_does_not_depend_on_the_cut`.

@@ -18,5 +18,5 @@ It also missed a branch behind a factor that starts at 0, so the weights have no
 
 **Cost.** Seven passes of 16 rows before a process's first step, and a second forward pass for such modules.
 
-**Test.** `tests/nn/test_module_training.py::test_backward_pass_is_independent_of_a_later_chunk`
+**Test.** `tests/unit/nn/test_module_training.py::test_backward_pass_is_independent_of_a_later_chunk`
 `test_stored_tensor_outside_the_probe_range_is_independent_of_a_later_chunk` is expected to fail.

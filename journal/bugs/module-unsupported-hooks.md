@@ -16,5 +16,5 @@ is not possible in a backward pass, because it needs the sum over all silos.
 **Cost.** Up to six passes of 16 rows at start-up. A clamp that the probe's mean gradient does not reach is not detected,
 nor a schedule that ends within the probe's own calls.
 
-**Test.** `tests/nn/test_module_training.py::test_only_a_new_run_is_refused`.
+**Test.** `tests/unit/nn/test_module_training.py::test_only_a_new_run_is_refused`.
 `test_post_accumulate_hook_outside_the_probe_range_is_refused` is expected to fail.

@@ -13,4 +13,4 @@
 
 **Cost.** Not timed.
 
-**Test.** `tests/nn/test_torch_modules.py::test_both_passes_use_the_given_weights`.
+**Test.** `tests/unit/nn/test_torch_modules.py::test_both_passes_use_the_given_weights`.

@@ -15,4 +15,4 @@ the run's version or reports the error.
 
 **Cost.** None.
 
-**Test.** `tests/cli/test_regression_targets.py::test_trial_skips_data_that_only_an_earlier_setup_version_accepts`.
+**Test.** `tests/unit/cli/test_regression_targets.py::test_trial_skips_data_that_only_an_earlier_setup_version_accepts`.

@@ -15,4 +15,4 @@ count.
 
 **Cost.** None.
 
-**Test.** `tests/test_warm_start.py::test_new_banks_may_have_as_many_rows_together_as_a_departed_bank`.
+**Test.** `tests/cluster/continued_runs/test_warm_start.py::test_new_banks_may_have_as_many_rows_together_as_a_departed_bank`.

@@ -20,5 +20,5 @@ again.
 
 **Test.** `tests/simulation/test_wait_status.py::test_node_that_missed_the_end_exits` is expected to
 fail.
-`tests/runtime/test_overdue_status.py::test_node_that_may_have_missed_the_end_gives_the_remedy`
+`tests/unit/runtime/test_overdue_status.py::test_node_that_may_have_missed_the_end_gives_the_remedy`
 shows the message.

@@ -14,5 +14,5 @@ A more precise time under
 
 **Cost.** Runs and models of earlier releases keep those nulls; see [the regression](partition-name-changes-old-scores.md).
 
-**Test.** `tests/data/test_reader_consistency.py::test_directory_supplies_the_nulls_of_a_stored_column` and
+**Test.** `tests/unit/data/test_reader_consistency.py::test_directory_supplies_the_nulls_of_a_stored_column` and
 `::test_stored_value_that_contradicts_its_directory_is_refused`.

@@ -15,4 +15,4 @@ the ordinal.
 **Cost.** A silo scans invalid data up to three times, and the data of an earlier release's run once per version, also
 without categorical columns.
 
-**Test.** `tests/compatibility/test_stored_inputs.py::test_only_an_earlier_run_reads_a_numeric_period_as_its_ordinal`.
+**Test.** `tests/cluster/compatibility/test_stored_inputs.py::test_only_an_earlier_run_reads_a_numeric_period_as_its_ordinal`.

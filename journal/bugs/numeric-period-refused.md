@@ -13,4 +13,4 @@ of an unquoted listed `NA`.
 
 **Cost.** None.
 
-**Test.** `tests/compatibility/test_upgrade_steps.py::test_refusal_of_a_numeric_period_names_its_type`.
+**Test.** `tests/cluster/compatibility/test_upgrade_steps.py::test_refusal_of_a_numeric_period_names_its_type`.

@@ -13,4 +13,4 @@ because a cloned directory looks the same.
 
 **Cost.** That audit still fails, with the remedy.
 
-**Test.** `tests/compatibility/test_upgrade_steps.py::test_version_1_evidence_that_repeats_a_log_is_reported_as_such`.
+**Test.** `tests/cluster/compatibility/test_upgrade_steps.py::test_version_1_evidence_that_repeats_a_log_is_reported_as_such`.

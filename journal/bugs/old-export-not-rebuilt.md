@@ -19,4 +19,4 @@ the head, and needs a schedule rule that serves only upgrades.
 
 **Cost.** None.
 
-**Test.** `tests/cluster/test_released_model.py::test_emptied_silo_reports_a_skipped_export_of_release_0_1_0`.
+**Test.** `tests/cluster/releases/test_released_model.py::test_emptied_silo_reports_a_skipped_export_of_release_0_1_0`.

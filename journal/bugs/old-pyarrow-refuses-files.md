@@ -14,4 +14,4 @@ row cache used, fails in 18, 19 and 21.
 
 **Cost.** An upgrade can replace PyArrow.
 
-**Test.** None in the suite, which has one PyArrow version. `tests/data` was run once with 22.0.0.
+**Test.** None in the suite, which has one PyArrow version. `tests/unit/data` was run once with 22.0.0.

@@ -14,4 +14,4 @@ synchronization, as it does for a record that the background check finds.
 
 **Cost.** None.
 
-**Test.** `tests/commit/test_storage_faults.py::test_a_corrupt_retained_record_loses_no_newer_record`
+**Test.** `tests/unit/commit/test_storage_faults.py::test_a_corrupt_retained_record_loses_no_newer_record`

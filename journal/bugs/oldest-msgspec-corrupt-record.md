@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/commit/test_record.py::test_a_decode_error_of_the_oldest_msgspec_is_an_invalid_chain`
+**Test.** `tests/unit/commit/test_record.py::test_a_decode_error_of_the_oldest_msgspec_is_an_invalid_chain`

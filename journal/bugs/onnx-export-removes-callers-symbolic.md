@@ -13,4 +13,4 @@
 
 **Cost.** The export reads PyTorch's private registry.
 
-**Test.** `tests/nn/test_onnx_operators.py::test_export_keeps_the_callers_attention_symbolic`
+**Test.** `tests/unit/nn/test_onnx_operators.py::test_export_keeps_the_callers_attention_symbolic`

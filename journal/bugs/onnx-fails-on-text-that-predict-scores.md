@@ -15,5 +15,5 @@ would score a misspelled value that `predict` refuses.
 
 **Cost.** One more match of the unlisted texts.
 
-**Test.** `tests/compatibility/test_legacy_onnx_categories.py::test_null_does_not_resemble_a_listed_value_of_points`.
+**Test.** `tests/cluster/compatibility/test_legacy_onnx_categories.py::test_null_does_not_resemble_a_listed_value_of_points`.
 `test_unlisted_text_that_predict_scores_does_not_fail` covers the unlisted texts.

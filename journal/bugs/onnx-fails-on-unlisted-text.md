@@ -15,4 +15,4 @@ wildcard, because each would need about 30 alternatives.
 **Cost.** Longer patterns for non-Latin lists; not timed. A text with a compatibility form that is a subsequence of a
 listed value still fails.
 
-**Test.** `tests/compatibility/test_legacy_onnx_categories.py::test_unlisted_non_latin_text_fails_only_if_predict_refuses_it`.
+**Test.** `tests/cluster/compatibility/test_legacy_onnx_categories.py::test_unlisted_non_latin_text_fails_only_if_predict_refuses_it`.

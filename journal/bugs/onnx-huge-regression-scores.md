@@ -11,4 +11,4 @@ units in the last place. On rows outside the stated 1e-5, the relative error was
 
 **Fix.** None. Only bit-identical kernels would meet the tolerance. A refusal would reject models that are exact to float64 rounding.
 
-**Test.** `tests/nn/test_onnx_rounding.py::test_huge_regression_scores_are_within_the_absolute_tolerance`, expected to fail
+**Test.** `tests/unit/nn/test_onnx_rounding.py::test_huge_regression_scores_are_within_the_absolute_tolerance`, expected to fail

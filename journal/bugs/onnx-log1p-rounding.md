@@ -12,5 +12,5 @@
 **Fix.** The graph repeats the operations of `exact_math.log1p`. ONNX has no `frexp`, so `Log` estimates the exponent, and an
 exact comparison corrects it.
 
-**Test.** `tests/nn/test_onnx_rounding.py::test_log1p_at_a_rounding_boundary_is_within_the_tolerance` and
-`tests/test_onnx_categories.py::test_log1p_has_the_bits_of_predict`.
+**Test.** `tests/unit/nn/test_onnx_rounding.py::test_log1p_at_a_rounding_boundary_is_within_the_tolerance` and
+`tests/unit/inference/test_onnx_categories.py::test_log1p_has_the_bits_of_predict`.

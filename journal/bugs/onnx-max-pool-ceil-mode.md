@@ -11,4 +11,4 @@
 **Fix.** The graph pads explicitly and takes the maximum of slices, as it sums them for average pooling. Pooling in float32 or with
 `return_indices` is not rewritten.
 
-**Test.** `tests/nn/test_onnx_operators.py::test_max_pool_is_exported_without_ceil_mode`.
+**Test.** `tests/unit/nn/test_onnx_operators.py::test_max_pool_is_exported_without_ceil_mode`.

@@ -13,4 +13,4 @@ That conversion was removed when every module came to be traced in float64.
 
 **Cost.** None.
 
-**Test.** `tests/nn/test_torch_modules.py::test_onnx_export_gives_the_scores_of_predict`.
+**Test.** `tests/unit/nn/test_torch_modules.py::test_onnx_export_gives_the_scores_of_predict`.

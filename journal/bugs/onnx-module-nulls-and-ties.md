@@ -12,4 +12,4 @@
 
 **Cost.** A module whose scores depend on the order of ties in `topk` is refused, because PyTorch does not define that order.
 
-**Test.** `tests/nn/test_onnx_operators.py::test_rows_with_nulls_and_ties_are_within_the_tolerance` and `test_module_that_differs_only_on_ties_is_refused`.
+**Test.** `tests/unit/nn/test_onnx_operators.py::test_rows_with_nulls_and_ties_are_within_the_tolerance` and `test_module_that_differs_only_on_ties_is_refused`.

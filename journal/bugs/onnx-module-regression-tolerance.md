@@ -29,5 +29,5 @@ A first draft traced under the default dtype float32, and failed for a module th
 with unstandardized amounts up to 5,000. For 4,096 rows on a loaded machine, a small CNN takes 150 ms instead of 38 ms, and an LSTM 122 ms instead of 20 ms.
 A module that differs only for large features can be refused too, such as one with bicubic resizing or `topk` of a sigmoid. The check is a sample, not a proof.
 
-**Test.** `tests/nn/test_torch_modules.py::test_onnx_scores_of_a_regression_are_within_the_absolute_tolerance` and
-`test_onnx_scores_of_large_inputs_are_within_the_tolerance`. `tests/nn/test_onnx_operators.py` has the other operators and the refusals.
+**Test.** `tests/unit/nn/test_torch_modules.py::test_onnx_scores_of_a_regression_are_within_the_absolute_tolerance` and
+`test_onnx_scores_of_large_inputs_are_within_the_tolerance`. `tests/unit/nn/test_onnx_operators.py` has the other operators and the refusals.

@@ -15,4 +15,4 @@ outputs was rejected, because a later `Gemm` in the module needs the row axis to
 
 **Cost.** Each call computes two more rows in the module.
 
-**Test.** `tests/nn/test_torch_modules.py::test_onnx_export_scores_any_row_count`.
+**Test.** `tests/unit/nn/test_torch_modules.py::test_onnx_export_scores_any_row_count`.

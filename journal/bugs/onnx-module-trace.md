@@ -15,4 +15,4 @@ its own attention layer, which asserts shapes.
 
 **Cost.** The `torch` extra installs onnxruntime. A branch that both traces and all 128 rows miss is not found.
 
-**Test.** `tests/nn/test_torch_modules.py::test_onnx_trace_that_differs_from_the_module_is_refused`.
+**Test.** `tests/unit/nn/test_torch_modules.py::test_onnx_trace_that_differs_from_the_module_is_refused`.

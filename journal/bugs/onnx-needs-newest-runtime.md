@@ -17,5 +17,5 @@ A fixed list, taken from the kernel registry of 1.20, decides on the fallback to
 
 **Cost.** A two-layer transformer takes 32 ms instead of 22 ms for 4,096 rows on one thread. Networks with one GELU or SiLU layer take as long as before.
 
-**Test.** `tests/nn/test_torch_modules.py::test_optimized_float64_graph_has_no_operator_that_needs_a_new_runtime` and
+**Test.** `tests/unit/nn/test_torch_modules.py::test_optimized_float64_graph_has_no_operator_that_needs_a_new_runtime` and
 `test_operator_without_a_float64_kernel_in_old_runtimes_is_rewritten_in_a_loop`. They inspect the graph, because only one runtime is installed.

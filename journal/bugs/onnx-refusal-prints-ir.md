@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/nn/test_onnx_operators.py::test_failed_conversion_prints_nothing`
+**Test.** `tests/unit/nn/test_onnx_operators.py::test_failed_conversion_prints_nothing`

@@ -13,4 +13,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/nn/test_onnx_operators.py::test_pooling_without_a_channel_axis_is_exported`
+**Test.** `tests/unit/nn/test_onnx_operators.py::test_pooling_without_a_channel_axis_is_exported`

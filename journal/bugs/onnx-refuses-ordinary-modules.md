@@ -20,5 +20,5 @@ Adding a convolution's slices between its products saved no memory.
 in the thousands, as it was in 6bd944d. A float64 convolution holds one slice per kernel element. With a kernel of 31 on 200 features,
 1,024 rows take 943 MB, against 1,775 MB when the slices were concatenated and 105 MB in float32.
 
-**Test.** In `tests/nn/test_onnx_operators.py`: `test_float32_operator_within_the_tolerance_is_exported`, `test_rewritten_operators_are_within_the_tolerance`,
+**Test.** In `tests/unit/nn/test_onnx_operators.py`: `test_float32_operator_within_the_tolerance_is_exported`, `test_rewritten_operators_are_within_the_tolerance`,
 `test_classifier_whose_logits_differ_where_scores_saturate_is_exported` and `test_rows_with_nulls_and_ties_are_within_the_tolerance`.

@@ -12,4 +12,4 @@ nearly all checked rows with large features are saturated.
 
 **Failed attempt.** Bounding the score error by the logit error [refused ordinary classifiers](onnx-refuses-ordinary-modules.md).
 
-**Test.** `tests/nn/test_onnx_operators.py::test_float32_classifier_with_large_features_near_the_decision_boundary`, expected to fail.
+**Test.** `tests/unit/nn/test_onnx_operators.py::test_float32_classifier_with_large_features_near_the_decision_boundary`, expected to fail.

@@ -13,5 +13,5 @@
 **Cost.** A few more nodes per call, not measured. The graph also fails on a few non-ASCII unlisted texts that `predict` scores.
 Existing ONNX files must be exported again.
 
-**Test.** `tests/test_onnx_categories.py::test_graph_marks_exactly_the_numbers_that_predict_refuses` and
+**Test.** `tests/unit/inference/test_onnx_categories.py::test_graph_marks_exactly_the_numbers_that_predict_refuses` and
 `test_graph_scores_no_listed_column_text_that_predict_refuses`.

@@ -13,4 +13,4 @@ years 1 to 9999 if their offset takes them out of that range. Other times on tho
 
 **Cost.** Three more pattern matches per categorical cell; not measured.
 
-**Test.** `tests/compatibility/test_legacy_onnx_categories.py::test_time_gets_the_index_of_predict_raw_or_after_the_remedy`.
+**Test.** `tests/cluster/compatibility/test_legacy_onnx_categories.py::test_time_gets_the_index_of_predict_raw_or_after_the_remedy`.

@@ -19,5 +19,5 @@ wrong.
 **Cost.** About 100 bytes per greeting. A bank with an outdated worker count now logs a refusal and waits,
 where it exited with 2.
 
-**Test.** `tests/cluster/test_shared_inputs.py::test_node_with_another_bank_list_is_refused` and
+**Test.** `tests/cluster/admission/test_shared_inputs.py::test_node_with_another_bank_list_is_refused` and
 `test_coordinator_with_another_worker_count_is_refused`.

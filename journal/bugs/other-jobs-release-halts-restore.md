@@ -29,7 +29,7 @@ and 4 differ by one step's update. A mark at the rewind would miss a silo that w
 
 **Cost.** `release.v1` has a new field.
 
-**Test.** `tests/silo/test_release_store.py::test_release_counts_only_for_its_own_job` and
+**Test.** `tests/unit/silo/test_release_store.py::test_release_counts_only_for_its_own_job` and
 `test_warm_start_ignores_the_result_of_the_job_without_one`.
-`tests/cluster/test_rewound_releases.py::test_restore_in_place_ignores_the_release_of_another_run_of_the_job` is expected
+`tests/cluster/releases/test_rewound_releases.py::test_restore_in_place_ignores_the_release_of_another_run_of_the_job` is expected
 to fail. `test_backup_from_before_an_all_zero_rewind_releases_no_second_model` shows the halt that must stay.

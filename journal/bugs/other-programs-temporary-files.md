@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/cli/test_durable_files.py::test_a_node_keeps_the_temporary_files_of_other_programs`
+**Test.** `tests/unit/cli/test_durable_files.py::test_a_node_keeps_the_temporary_files_of_other_programs`

@@ -25,6 +25,6 @@ lost their copies, or one that an earlier release committed, has no own metrics 
 **Cost.** Per validation, one message of 288 bytes from each bank to each coordinator, and one file at each server.
 A coordinator has one more thread.
 
-**Test.** `tests/cluster/test_own_metrics.py` and `tests/coordinator/test_metrics_store.py`. The earlier form of
+**Test.** `tests/cluster/validation/test_own_metrics.py` and `tests/unit/coordinator/test_metrics_store.py`. The earlier form of
 `test_each_replica_has_the_banks_own_metrics` could end its two steps before the standby had connected, so it now holds the
 run until then, and compares the values.

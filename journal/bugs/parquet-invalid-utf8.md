@@ -13,4 +13,4 @@ the transient status 75.
 
 **Cost.** One validation pass over Parquet text; not measured.
 
-**Test.** `tests/data/test_unusual_cells.py::test_invalid_utf_8_in_a_parquet_string_is_located`.
+**Test.** `tests/unit/data/test_unusual_cells.py::test_invalid_utf_8_in_a_parquet_string_is_located`.

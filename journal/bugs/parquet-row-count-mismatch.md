@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/data/test_reader_consistency.py::test_row_group_with_a_damaged_row_count_is_refused`.
+**Test.** `tests/unit/data/test_reader_consistency.py::test_row_group_with_a_damaged_row_count_is_refused`.

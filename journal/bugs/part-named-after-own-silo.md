@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/data/test_files.py::test_parts_may_have_a_silo_name_that_extends_another`
+**Test.** `tests/unit/data/test_files.py::test_parts_may_have_a_silo_name_that_extends_another`

@@ -12,4 +12,4 @@
 
 **Cost.** A new run takes a placeholder like `year=0` as a value, without a warning; it cannot be told from a real 0.
 
-**Test.** `tests/compatibility/test_upgrade_steps.py::test_only_a_new_run_fills_nulls_from_a_partition_name`.
+**Test.** `tests/cluster/compatibility/test_upgrade_steps.py::test_only_a_new_run_fills_nulls_from_a_partition_name`.

@@ -14,4 +14,4 @@
 **Cost.** Such a column is read twice; not timed. Without nulls, a stored value wins as in 6bd944d. With nulls, another
 notation is still refused.
 
-**Test.** `tests/data/test_reader_consistency.py::test_column_without_nulls_is_read_under_any_directory_notation`.
+**Test.** `tests/unit/data/test_reader_consistency.py::test_column_without_nulls_is_read_under_any_directory_notation`.

@@ -14,4 +14,4 @@ and business days are refused with a remedy. A numeric column still gives the or
 **Cost.** A new run with such cells has another digest. The rule belongs to category version 3, so stored runs and
 models keep their reading; the `cell_forms` fixtures of both releases test that.
 
-**Test.** `tests/data/test_equal_categories.py::test_period_equals_the_text_of_pandas`.
+**Test.** `tests/unit/data/test_equal_categories.py::test_period_equals_the_text_of_pandas`.

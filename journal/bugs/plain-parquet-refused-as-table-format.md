@@ -13,4 +13,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/data/test_files.py::test_plain_export_is_not_taken_for_a_table_format`.
+**Test.** `tests/unit/data/test_files.py::test_plain_export_is_not_taken_for_a_table_format`.

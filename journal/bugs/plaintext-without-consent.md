@@ -14,4 +14,4 @@ the orchestrator in the clear.
 
 **Cost.** A deployment in plaintext mode needs the option at every bank.
 
-**Test.** `tests/cli/test_plaintext_consent.py::test_plaintext_mode_needs_its_own_option`
+**Test.** `tests/unit/cli/test_plaintext_consent.py::test_plaintext_mode_needs_its_own_option`

@@ -13,4 +13,4 @@ raised `ValueError`. It was seen in a unit test only.
 
 **Cost.** None.
 
-**Test.** `tests/training/test_plan_history.py::test_plan_of_a_run_with_another_bank_count_is_ignored`
+**Test.** `tests/unit/training/test_plan_history.py::test_plan_of_a_run_with_another_bank_count_is_ignored`

@@ -18,5 +18,5 @@ a list of only `Y`. Both are now refused too.
 
 **Cost.** A new run is refused if `N` means "not applicable" beside 0 and 1, until the job lists it.
 
-**Test.** `tests/data/test_equal_categories.py::test_unlisted_boolean_word_is_refused_in_a_boolean_column`.
+**Test.** `tests/unit/data/test_equal_categories.py::test_unlisted_boolean_word_is_refused_in_a_boolean_column`.
 `test_regional_spelling_is_the_same_category_or_refused` covers hashed columns.

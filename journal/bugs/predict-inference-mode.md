@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/nn/test_torch_modules.py::test_predict_works_in_inference_mode`.
+**Test.** `tests/unit/nn/test_torch_modules.py::test_predict_works_in_inference_mode`.

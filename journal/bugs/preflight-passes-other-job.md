@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/compatibility/test_upgrade_steps.py::test_check_compares_the_data_with_that_of_the_stored_run`
+**Test.** `tests/cluster/compatibility/test_upgrade_steps.py::test_check_compares_the_data_with_that_of_the_stored_run`

@@ -10,11 +10,11 @@ passed.
 **Cause.** The privacy tests ran on one host name, which selects chunks of 384 rows and no worker weights,
 pacing or direct reveals. The simulation's batch never filled a chunk, and it checked only root seeds.
 
-**Fix.** Each server process of a privacy test has its own loopback host. `tests/deployment_branches.py` lists
+**Fix.** Each server process of a privacy test has its own loopback host. `tests/support/deployment_branches.py` lists
 the branches that several hosts must take. The simulation has chunks of 2 or 4 rows, draws direct reveals, and
-shares the key check in `tests/key_use.py`. Both suites must detect each mutant of `tests/seed_mutants.py`.
+shares the key check in `tests/support/key_use.py`. Both suites must detect each mutant of `tests/support/seed_mutants.py`.
 
 **Cost.** None at run time.
 
-**Test.** `tests/privacy/test_fresh_randomness.py::test_checks_detect_an_incomplete_seed_derivation`,
+**Test.** `tests/cluster/privacy/test_fresh_randomness.py::test_checks_detect_an_incomplete_seed_derivation`,
 `tests/simulation/test_mutants.py::test_mutant_is_detected[row_seed_without_chunk]`

@@ -14,4 +14,4 @@ complete replay anyway.
 
 **Cost.** The servers' indexes can differ until the silos next report a checkpoint.
 
-**Test.** `tests/commit/test_recovery.py::test_a_server_with_a_complete_replay_does_not_prune_for_its_peer`
+**Test.** `tests/unit/commit/test_recovery.py::test_a_server_with_a_complete_replay_does_not_prune_for_its_peer`

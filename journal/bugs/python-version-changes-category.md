@@ -16,5 +16,5 @@ that has more.
 **Cost.** A run that 6bd944d began with such cells on a newer Python does not resume, and its model gets the scores of
 3.11.
 
-**Test.** `tests/data/test_equal_categories.py::test_canonical_text_is_that_of_python_3_11`, which needs a newer Python
+**Test.** `tests/unit/data/test_equal_categories.py::test_canonical_text_is_that_of_python_3_11`, which needs a newer Python
 to fail, and `::test_time_text_equals_its_typed_value`.

@@ -14,4 +14,4 @@ finds stochastic depth. Refusing every draw would refuse a module that draws wit
 
 **Cost.** That of the probe.
 
-**Test.** `tests/nn/test_torch_modules.py::test_problem_that_the_initial_outputs_hide_is_refused`.
+**Test.** `tests/unit/nn/test_torch_modules.py::test_problem_that_the_initial_outputs_hide_is_refused`.

@@ -25,5 +25,5 @@ hide a failure.
 with the next step. The time was not measured. After any range error, training resumes only once every party
 has cleared it, and a release before that has no new validation.
 
-**Test.** `tests/tampering/test_hidden_failures.py`, `tests/tampering/test_failed_checks.py`,
-`tests/nn/test_silo_model.py::test_module_that_fails_for_some_values_fails_a_range_check`
+**Test.** `tests/cluster/tampering/test_hidden_failures.py`, `tests/cluster/tampering/test_failed_checks.py`,
+`tests/unit/nn/test_silo_model.py::test_module_that_fails_for_some_values_fails_a_range_check`

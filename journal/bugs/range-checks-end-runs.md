@@ -16,4 +16,4 @@ the last completed step, and [names a limit that works](advised-weight-limit-too
 
 **Cost.** None.
 
-**Test.** `tests/test_fixed_point_limits.py::test_range_check_ends_a_run_without_a_model_and_keeps_its_completed_steps`.
+**Test.** `tests/unit/reference/test_fixed_point_limits.py::test_range_check_ends_a_run_without_a_model_and_keeps_its_completed_steps`.

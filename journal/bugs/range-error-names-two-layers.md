@@ -15,4 +15,4 @@ layers' sum by altering one word, where today it ends the run.
 
 **Cost.** None.
 
-**Test.** `tests/cluster/test_range_messages.py::test_cluster_names_only_the_fused_layer_that_exceeds_its_limit`.
+**Test.** `tests/cluster/training/test_range_messages.py::test_cluster_names_only_the_fused_layer_that_exceeds_its_limit`.

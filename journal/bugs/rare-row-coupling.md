@@ -15,4 +15,4 @@ misses padding, normalization and `x / len(x)`.
 
 **Cost.** Operators on merged or masked rows have no row axis to compare, so they are checked together, on large inputs.
 
-**Test.** `tests/nn/test_module_capture.py::test_row_coupling_that_only_rare_inputs_activate_is_refused`
+**Test.** `tests/unit/nn/test_module_capture.py::test_row_coupling_that_only_rare_inputs_activate_is_refused`

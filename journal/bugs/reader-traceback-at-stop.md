@@ -13,4 +13,4 @@ log.
 
 **Cost.** None.
 
-**Test.** `tests/data/test_table.py::test_reader_process_exits_silently_if_its_parent_sent_no_whole_request`
+**Test.** `tests/unit/data/test_table.py::test_reader_process_exits_silently_if_its_parent_sent_no_whole_request`

@@ -13,4 +13,4 @@ record, which is not sent again.
 
 **Cost.** None.
 
-**Test.** `tests/silo/test_foreign_files.py::test_rebuilding_an_older_export_keeps_the_metrics_for_the_next`
+**Test.** `tests/unit/silo/test_foreign_files.py::test_rebuilding_an_older_export_keeps_the_metrics_for_the_next`

@@ -13,4 +13,4 @@ current one.
 
 **Cost.** None.
 
-**Test.** `tests/cluster/test_combined_faults.py::test_running_silo_finishes_after_rebuilding_its_model`
+**Test.** `tests/cluster/faults/test_combined_faults.py::test_running_silo_finishes_after_rebuilding_its_model`

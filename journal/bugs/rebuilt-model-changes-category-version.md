@@ -14,4 +14,4 @@ records, the model gets version 2. An export alone is a release without a bank, 
 
 **Cost.** None.
 
-**Test.** `tests/compatibility/test_stored_inputs.py::test_rebuilt_model_has_the_category_version_of_the_released_one`.
+**Test.** `tests/cluster/compatibility/test_stored_inputs.py::test_rebuilt_model_has_the_category_version_of_the_released_one`.

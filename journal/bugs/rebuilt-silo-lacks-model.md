@@ -18,4 +18,4 @@ still cannot be rebuilt once a checkpoint follows it.
 **Cost.** One more word per silo parameter in an export's payload. `Subscribe` has a new field.
 
 **Test.**
-`tests/cluster/test_released_model.py::test_emptied_silo_gets_the_release_before_the_pruned_checkpoint`
+`tests/cluster/releases/test_released_model.py::test_emptied_silo_gets_the_release_before_the_pruned_checkpoint`

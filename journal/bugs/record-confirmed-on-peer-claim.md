@@ -17,4 +17,4 @@ memory was rejected: a helper that has lost its disk must still accept a record 
 **Cost.** Records have version 3 and 38 more bytes. A commit waits for one more message between the servers. Attempts of
 earlier releases under the same storage key need no MAC.
 
-**Test.** `tests/commit/test_forged_records.py`
+**Test.** `tests/unit/commit/test_forged_records.py`

@@ -13,4 +13,4 @@ behind.
 
 **Cost.** None.
 
-**Test.** `tests/test_api.py::test_a_signal_stops_the_reference_and_removes_its_cache`
+**Test.** `tests/cluster/local_runs/test_api.py::test_a_signal_stops_the_reference_and_removes_its_cache`

@@ -12,4 +12,4 @@
 
 **Cost.** Such a command needs another output directory.
 
-**Test.** `tests/test_api.py::test_no_command_replaces_the_model_of_a_run`
+**Test.** `tests/cluster/local_runs/test_api.py::test_no_command_replaces_the_model_of_a_run`

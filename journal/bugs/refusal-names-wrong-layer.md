@@ -18,4 +18,4 @@ not chosen: a failure must be final at once, or a deviating server could learn m
 **Cost.** With truncations, SGD and silo weights, a hidden unit's forward rounding deals 6.7 words per row instead of 4.5 to
 5.0, in the same rounds. Steps per minute were not measured. No digest changes.
 
-**Test.** `tests/cluster/test_range_messages.py`.
+**Test.** `tests/cluster/training/test_range_messages.py`.

@@ -13,4 +13,4 @@ one. Training warns about the dates; `predict` reports neither.
 
 **Cost.** Banks that all use one regional notation must each name it.
 
-**Test.** `tests/data/test_equal_categories.py::test_regional_spelling_is_the_same_category_or_refused`.
+**Test.** `tests/unit/data/test_equal_categories.py::test_regional_spelling_is_the_same_category_or_refused`.

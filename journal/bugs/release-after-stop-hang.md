@@ -14,4 +14,4 @@
 **Cost.** None.
 
 **Test.**
-`tests/cluster/test_released_model.py::test_steps_below_the_committed_step_are_refused_without_an_absent_bank`
+`tests/cluster/releases/test_released_model.py::test_steps_below_the_committed_step_are_refused_without_an_absent_bank`

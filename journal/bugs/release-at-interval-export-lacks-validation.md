@@ -12,6 +12,6 @@
 **Fix.** An export without a validation before it is the end only if the validation is omitted again, with its warning.
 Otherwise the validation and a second export of the same model follow. A run that has ended without a bank stays ended.
 
-**Cost.** One more validation and export in that case. `tests/training/test_schedule.py` had asserted the old order.
+**Cost.** One more validation and export in that case. `tests/unit/training/test_schedule.py` had asserted the old order.
 
-**Test.** `tests/cluster/test_release.py::test_release_at_an_interval_export_has_the_validation`
+**Test.** `tests/cluster/releases/test_release.py::test_release_at_an_interval_export_has_the_validation`

@@ -23,5 +23,5 @@ rounded floats (2) and microsecond counts (3), and pandas' months of 30 days (3)
 column, ONNX never gave another index than `predict`. In three alternating runs on a loaded machine, 100,000 names took 0.78
 to 0.87 s of CPU time before and 0.80 to 0.84 s after. One ONNX row took 0.47 to 0.63 ms before and 0.59 to 0.64 ms after.
 
-**Tests.** `tests/category_spellings.py`, `test_escape_sequence_is_the_category_of_its_value_or_refused` and
+**Tests.** `tests/support/category_spellings.py`, `test_escape_sequence_is_the_category_of_its_value_or_refused` and
 `test_codes_that_resemble_a_notation_are_accepted_and_distinct`.

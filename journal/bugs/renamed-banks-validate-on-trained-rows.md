@@ -20,5 +20,5 @@ ambiguous pairing is refused, and so is a renamed bank whose offset has changed.
 **Cost.** Replacing banks by new ones of exactly their size is refused if several pairings are possible. `verify`
 refuses such a run that 0.2.0.dev1 or dev2 began.
 
-**Test.** `tests/test_warm_start.py::test_higher_fraction_is_refused_if_every_bank_has_a_new_name` and
+**Test.** `tests/cluster/continued_runs/test_warm_start.py::test_higher_fraction_is_refused_if_every_bank_has_a_new_name` and
 `test_new_names_that_match_another_bank_of_equal_size_are_refused`

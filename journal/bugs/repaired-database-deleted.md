@@ -12,4 +12,4 @@
 
 **Cost.** Three more directory fsync calls per repair.
 
-**Test.** `tests/commit/test_storage_faults.py::test_a_crash_at_the_end_of_a_repair_keeps_the_repaired_database`
+**Test.** `tests/unit/commit/test_storage_faults.py::test_a_crash_at_the_end_of_a_repair_keeps_the_repaired_database`

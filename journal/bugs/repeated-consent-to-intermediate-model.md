@@ -14,4 +14,4 @@ each of the bank's replicas must still consent.
 
 **Cost.** None.
 
-**Test.** `tests/cluster/test_rewound_releases.py::test_banks_can_repeat_in_turn_their_consent_to_an_intermediate_model`.
+**Test.** `tests/cluster/releases/test_rewound_releases.py::test_banks_can_repeat_in_turn_their_consent_to_an_intermediate_model`.

@@ -18,5 +18,5 @@ its own chain. An absent bank or replica with yet another model is refused this 
 
 **Cost.** None.
 
-**Test.** `tests/cluster/test_rewound_releases.py::test_release_without_a_bank_is_repeated_after_a_rewind` and
+**Test.** `tests/cluster/releases/test_rewound_releases.py::test_release_without_a_bank_is_repeated_after_a_rewind` and
 `test_export_is_repeated_after_a_rewind_to_its_validation_under_defer`

@@ -18,5 +18,5 @@ of a resource as such.
 **Cost.** A standby beyond the limit does not follow the run. One `getrlimit` call per accepted connection.
 
 **Test.** `tests/simulation/test_silo_admission.py::test_standby_is_refused_if_it_exceeds_the_limit_on_open_files`,
-`tests/net/test_reserved_files.py` and
-`tests/cli/test_process_environment.py::test_lack_of_a_resource_is_not_reported_as_an_internal_error`.
+`tests/unit/net/test_reserved_files.py` and
+`tests/unit/cli/test_process_environment.py::test_lack_of_a_resource_is_not_reported_as_an_internal_error`.

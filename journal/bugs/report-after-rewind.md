@@ -15,4 +15,4 @@ wide simulation found that.
 
 **Cost.** One replay of every validation after a rewind.
 
-**Test.** `tests/cluster/test_released_model.py::test_rewind_replaces_the_abandoned_model_and_validations`
+**Test.** `tests/cluster/releases/test_released_model.py::test_rewind_replaces_the_abandoned_model_and_validations`

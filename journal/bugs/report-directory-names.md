@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/cluster/test_local_recovery.py::test_report_lists_the_events_of_directories_with_equal_names`
+**Test.** `tests/cluster/local_runs/test_local_recovery.py::test_report_lists_the_events_of_directories_with_equal_names`

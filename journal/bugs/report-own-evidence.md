@@ -14,4 +14,4 @@ random generator.
 
 **Cost.** Evidence files have version 2. Version 1 is still read, but lacks the ID, so such a file is never merged.
 
-**Test.** `tests/cli/test_evidence.py::test_a_node_that_is_given_twice_counts_once`
+**Test.** `tests/unit/cli/test_evidence.py::test_a_node_that_is_given_twice_counts_once`

@@ -27,6 +27,6 @@ of 3,022 and 0.75 to 0.84 s (three runs each). Two tests had treated a plain res
 
 **Cost.** Up to 16 short-lived threads at a start with over 16 old validations.
 
-**Test.** In `tests/commit/test_storage_faults.py`: `test_old_validations_have_concurrent_fsyncs_and_one_directory_fsync`
+**Test.** In `tests/unit/commit/test_storage_faults.py`: `test_old_validations_have_concurrent_fsyncs_and_one_directory_fsync`
 and `test_failed_fsync_of_stored_payloads_is_raised_and_repeated`.
-`tests/commit/test_long_chain.py::test_restart_needs_no_fsync_per_old_validation` covers the second fix.
+`tests/unit/commit/test_long_chain.py::test_restart_needs_no_fsync_per_old_validation` covers the second fix.

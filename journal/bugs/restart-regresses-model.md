@@ -17,4 +17,4 @@ files was rejected, because they cannot tell a replay from a rewind.
 **Cost.** `SessionConfig` has two new fields. A silo reads its model once per session.
 
 **Test.**
-`tests/cluster/test_released_model.py::test_replay_takes_neither_the_model_nor_the_committed_step_back`
+`tests/cluster/releases/test_released_model.py::test_replay_takes_neither_the_model_nor_the_committed_step_back`

@@ -13,5 +13,5 @@ have them, the replay restores them with the bank's own metrics.
 
 **Cost.** None.
 
-**Test.** `tests/cluster/test_finished_run_damage.py::test_export_removes_a_later_validation_that_the_chain_lacks`, and
-`tests/silo/test_lost_validations.py`
+**Test.** `tests/cluster/storage/test_finished_run_damage.py::test_export_removes_a_later_validation_that_the_chain_lacks`, and
+`tests/unit/silo/test_lost_validations.py`

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/silo/test_validation_log.py::test_validation_replaces_that_of_a_lost_record_of_its_step`
+**Test.** `tests/unit/silo/test_validation_log.py::test_validation_replaces_that_of_a_lost_record_of_its_step`

@@ -13,4 +13,4 @@ servers, and the run halted.
 
 **Cost.** Two fsync calls per old validation at a server's start.
 
-**Test.** `tests/commit/test_storage_faults.py::test_restored_payloads_are_durable_before_the_first_vote`
+**Test.** `tests/unit/commit/test_storage_faults.py::test_restored_payloads_are_durable_before_the_first_vote`

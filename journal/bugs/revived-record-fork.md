@@ -22,5 +22,5 @@ showed the helper reporting a step that neither disk had confirmed. That failure
 **Cost.** One more fsync per record at the helper, before its acknowledgement. On a loaded machine, `commit_latency.py` gave medians of
 8.0, 7.2 and 4.9 ms before, and 8.4, 7.2 and 4.8 ms after, in alternating runs. A disk with a slower fsync pays more.
 
-**Test.** `tests/commit/test_storage_faults.py::test_a_backup_with_a_record_whose_fsync_failed_is_no_fork`, and
+**Test.** `tests/unit/commit/test_storage_faults.py::test_a_backup_with_a_record_whose_fsync_failed_is_no_fork`, and
 `test_the_orchestrators_decision_replaces_a_revived_record`

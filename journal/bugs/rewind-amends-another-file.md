@@ -8,4 +8,4 @@
 
 **Fix.** `status.json` has that path. It is relative, so a command in a copy of a run directory leaves the original alone.
 
-**Test.** `tests/cluster/test_other_runs.py::test_late_spare_replica_that_alone_survived_halts_until_every_party_approves`
+**Test.** `tests/cluster/admission/test_other_runs.py::test_late_spare_replica_that_alone_survived_halts_until_every_party_approves`

@@ -36,4 +36,4 @@ a newer backup at the orchestrator alone.
 release's approval has no time, so it is valid but not copied. Once both servers have exchanged approvals, deleting
 `rewind.v1` no longer withdraws one.
 
-**Test.** `tests/commit/test_silo_head.py::test_completed_rewind_survives_the_loss_of_one_servers_disk`
+**Test.** `tests/unit/commit/test_silo_head.py::test_completed_rewind_survives_the_loss_of_one_servers_disk`

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/cluster/test_combined_faults.py::test_model_of_the_same_step_is_kept_after_a_rewind`
+**Test.** `tests/cluster/faults/test_combined_faults.py::test_model_of_the_same_step_is_kept_after_a_rewind`

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/silo/test_release_store.py::test_model_without_a_release_file_is_kept_if_it_differs`
+**Test.** `tests/unit/silo/test_release_store.py::test_model_without_a_release_file_is_kept_if_it_differs`

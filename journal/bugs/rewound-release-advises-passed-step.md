@@ -13,4 +13,4 @@ was refused with the advice to give at least 12.
 
 **Cost.** None.
 
-**Test.** `tests/cluster/test_second_release.py::test_refusal_advises_no_step_below_the_committed_one`
+**Test.** `tests/cluster/releases/test_second_release.py::test_refusal_advises_no_step_below_the_committed_one`

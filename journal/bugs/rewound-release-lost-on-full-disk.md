@@ -21,5 +21,5 @@ Preallocated space was not tried, because a copy-on-write file system needs new 
 
 **Cost.** A halt, and a silo with a release, wait for space if the file has a pending change.
 
-**Test.** `tests/cluster/test_releases_on_full_disks.py`.
+**Test.** `tests/cluster/releases/test_releases_on_full_disks.py`.
 `tests/commit/test_rewound_release_file.py::test_rewound_release_survives_a_kill_on_a_full_disk` is expected to fail.

@@ -28,6 +28,6 @@ weights. The new rule allows no step, and erases no memory.
 **Cost.** `release.v1` and `SiloHello` have a new field. A rewind that also loses the step record still leaves no model
 without consent, because retraining could give other weights.
 
-**Test.** `tests/cluster/test_second_release.py::test_interrupted_release_is_repeated_after_a_rewind_to_its_step`.
+**Test.** `tests/cluster/releases/test_second_release.py::test_interrupted_release_is_repeated_after_a_rewind_to_its_step`.
 `test_another_record_of_the_validated_step_is_not_released` and
 `test_refusal_after_an_interrupted_release_does_not_claim_a_model` cover the refusals.

@@ -20,5 +20,5 @@ takes them back too, as in the test.
 **Cost.** None.
 
 **Test.**
-`tests/cluster/test_single_copies.py::test_release_notices_a_rollback_that_only_an_absent_bank_remembers`,
+`tests/cluster/storage/test_single_copies.py::test_release_notices_a_rollback_that_only_an_absent_bank_remembers`,
 expected to fail.

@@ -13,4 +13,4 @@ rejected, because root in a container ordinarily works in a directory of the hos
 
 **Cost.** None.
 
-**Test.** `tests/cli/test_ownership.py::test_root_leaves_no_file_that_the_service_user_cannot_use`
+**Test.** `tests/unit/cli/test_ownership.py::test_root_leaves_no_file_that_the_service_user_cannot_use`

@@ -14,7 +14,7 @@ older runs resume.
 
 **Cost.** None. The records of older runs keep their digests.
 
-**Test.** `tests/cluster/test_bank_view.py::test_roster_does_not_show_whose_table_is_unchanged`
+**Test.** `tests/cluster/privacy/test_bank_view.py::test_roster_does_not_show_whose_table_is_unchanged`
 
 ## Open since the hashed holdout
 
@@ -23,4 +23,4 @@ another hash, and so changes that count with probability `2f(1 - f)` for a `vali
 bank, although its table size is the same. A `split_key` whose cells stay the same avoids that, and so do validation files.
 Every party derives the batches from the training row counts, so the count cannot simply be hidden.
 
-**Test.** `tests/cluster/test_bank_view.py::test_held_out_count_does_not_show_whose_inputs_changed`, which is expected to fail.
+**Test.** `tests/cluster/privacy/test_bank_view.py::test_held_out_count_does_not_show_whose_inputs_changed`, which is expected to fail.

@@ -23,5 +23,5 @@ to a checkpoint omitted the step's record.
 **Cost.** Each commit now follows one round trip to the silos after its parent's. A step that runs ahead
 encodes and hashes the silo weights once more. Neither was measured.
 
-**Test.** `tests/silo/test_skipping_replay.py`, and for the guard
-`tests/cluster/test_stale_weights.py::test_step_on_stale_weights_is_retried`.
+**Test.** `tests/unit/silo/test_skipping_replay.py`, and for the guard
+`tests/cluster/faults/test_stale_weights.py::test_step_on_stale_weights_is_retried`.

@@ -14,4 +14,4 @@ rows after a rewound release, and an export only on the same parent record.
 
 **Cost.** Such a run keeps its first model unless every bank consents.
 
-**Test.** `tests/cluster/test_second_release.py::test_retraining_that_could_differ_needs_every_consent`
+**Test.** `tests/cluster/releases/test_second_release.py::test_retraining_that_could_differ_needs_every_consent`

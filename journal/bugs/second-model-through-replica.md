@@ -31,7 +31,7 @@ before an all-zero rewind, or with only a step.
 
 **Cost.** A new file. Emptying a silo no longer gives its bank a second model without consent.
 
-**Test.** `tests/cluster/test_rewound_releases.py::test_restarted_server_refuses_a_second_model_to_spare_replicas`,
+**Test.** `tests/cluster/releases/test_rewound_releases.py::test_restarted_server_refuses_a_second_model_to_spare_replicas`,
 `test_committed_second_model_is_refused_to_every_replica_of_a_bank` and
 `test_later_export_does_not_account_for_a_model_without_a_release_file`.
 `test_rollback_that_only_absent_nodes_remember_releases_no_second_model` is expected to fail.

@@ -27,5 +27,5 @@ evidence of the first release. [They have a test](second-model-through-replica.m
 **Cost.** After a rewind, a bank that has left withholds a private job's model until both operators delete their
 approvals. A replica that missed a second release with consent [needed every bank connected again](consent-after-final-step.md).
 
-**Test.** `tests/cluster/test_second_release.py::test_release_after_a_rewind_waits_for_the_only_bank_with_a_model` and
+**Test.** `tests/cluster/releases/test_second_release.py::test_release_after_a_rewind_waits_for_the_only_bank_with_a_model` and
 `test_bank_with_a_model_is_not_sent_one_that_committed_in_its_absence`

@@ -20,5 +20,5 @@ never get it.
 **Cost.** Two more durable file replacements per export. Without everyone's consent, a run that has released a
 model cannot restart from an all-zero rewind. `SiloHello` has a new field.
 
-**Test.** `tests/cluster/test_second_release.py::test_rewind_allows_only_the_same_model`, and the other tests
+**Test.** `tests/cluster/releases/test_second_release.py::test_rewind_allows_only_the_same_model`, and the other tests
 of that file.

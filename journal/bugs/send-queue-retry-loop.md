@@ -17,6 +17,6 @@ messages never wait for the next step's material. A standby's backlog limit grow
 
 **Cost.** Material above those limits is dealt later. Speed was not measured.
 
-**Test.** `tests/silo/test_backpressure.py::test_silo_deals_only_while_its_send_queue_has_capacity`,
+**Test.** `tests/unit/silo/test_backpressure.py::test_silo_deals_only_while_its_send_queue_has_capacity`,
 `test_worker_task_waits_while_a_send_queue_is_full` and
 `test_standby_gets_all_parts_of_a_large_sum_but_no_unbounded_backlog`.

@@ -16,6 +16,6 @@ the node where the error began. Authenticated shares are a new protocol, and wer
 
 **Cost.** Such error lines are longer.
 
-**Test.** `tests/tampering/test_undetected_deviations.py::test_error_of_a_peer_is_printed_as_its_claim`;
+**Test.** `tests/cluster/tampering/test_undetected_deviations.py::test_error_of_a_peer_is_printed_as_its_claim`;
 expected to fail: `test_server_cannot_corrupt_the_model_unnoticed`,
 `test_server_cannot_remove_rows_from_a_committed_sum`

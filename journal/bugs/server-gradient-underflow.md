@@ -25,5 +25,5 @@ loss gradient's dither, so it now applies only where the rounding is biased agai
 with SGD and 30 instead of 17 with Adam, with about twice the traffic. Adam's stored state has 7 words per weight instead
 of 5. Steps per minute were not measured.
 
-**Test.** `tests/nn/test_update_tolerance.py::test_job_that_needs_more_bits_is_accepted_and_within_tolerance` and
+**Test.** `tests/unit/nn/test_update_tolerance.py::test_job_that_needs_more_bits_is_accepted_and_within_tolerance` and
 `::test_each_update_is_within_tolerance_on_random_jobs`.

@@ -15,4 +15,4 @@ were limited by `lr` alone.
 **Cost.** New runs of most SGD jobs with a `max_grad_norm` of about 10 or less have another digest. The update's second
 truncation has more bits; not timed.
 
-**Test.** `tests/nn/test_update_tolerance.py::test_job_that_needs_more_bits_is_accepted_and_within_tolerance`.
+**Test.** `tests/unit/nn/test_update_tolerance.py::test_job_that_needs_more_bits_is_accepted_and_within_tolerance`.

@@ -23,4 +23,4 @@ batches of 256 and 16,384 rows of small gradients. With hidden layers, the error
 **What remains.** Without a hidden layer, the row limit has up to 46 bits, and a row's dithered factor has 30 below it. The error is at most 7e-4
 up to a scale of 256, against 4e-5 at the silos. At 65,536 it is 0.075, against 8e-4; a model with a hidden layer has 0.6 there in both versions.
 
-**Test.** `tests/nn/test_shared_loss.py::test_wide_row_limit_keeps_the_resolution_of_small_gradients`.
+**Test.** `tests/unit/nn/test_shared_loss.py::test_wide_row_limit_keeps_the_resolution_of_small_gradients`.

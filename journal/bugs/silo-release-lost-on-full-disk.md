@@ -14,4 +14,4 @@ files remain.
 
 **Cost.** None.
 
-**Test.** `tests/cluster/test_releases_on_full_disks.py::test_silo_stores_its_release_once_it_has_space_but_no_server`.
+**Test.** `tests/cluster/releases/test_releases_on_full_disks.py::test_silo_stores_its_release_once_it_has_space_but_no_server`.

@@ -10,4 +10,4 @@ that many times more sums than intended. A job could also have 4,096 sparse colu
 **Fix.** `config/sketch_size.py` gives the job the sketches' sizes. The sums of one interval have three times the tables' state, which is 273 steps instead of 256 for `large-table`.
 More than 64 sparse columns, or a silo sum of more than 2^24 words, is refused.
 
-**Test.** `test_sums_between_default_checkpoints_are_a_few_checkpoints_long` and `test_unsupported_job_is_refused` in `tests/training/test_sparse_tables.py`.
+**Test.** `test_sums_between_default_checkpoints_are_a_few_checkpoints_long` and `test_unsupported_job_is_refused` in `tests/unit/training/test_sparse_tables.py`.

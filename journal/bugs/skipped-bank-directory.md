@@ -15,4 +15,4 @@ exists.
 
 **Cost.** For a new run, a directory with files of an unknown type must be moved out of the data directory.
 
-**Test.** `tests/data/test_directory_entries.py::test_export_in_an_unknown_form_is_named`.
+**Test.** `tests/unit/data/test_directory_entries.py::test_export_in_an_unknown_form_is_named`.

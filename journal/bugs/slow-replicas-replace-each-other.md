@@ -17,6 +17,6 @@ problem to slower disks, and delay the failover from a blocked one.
 
 **Cost.** None. Such a step can still be retried twice.
 
-**Test.** `tests/cluster/test_blocked_silo_disk.py::test_retry_does_not_repeat_a_plan_write_that_exceeded_the_timeout` and
-`tests/training/test_plan_history.py::test_plan_needs_a_write_until_one_that_includes_it_has_completed`. They replace an
+**Test.** `tests/cluster/storage/test_blocked_silo_disk.py::test_retry_does_not_repeat_a_plan_write_that_exceeded_the_timeout` and
+`tests/unit/training/test_plan_history.py::test_plan_needs_a_write_until_one_that_includes_it_has_completed`. They replace an
 expected failure that required the longer timeout.

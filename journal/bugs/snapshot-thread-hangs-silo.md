@@ -17,4 +17,4 @@ its first step, where the same limit could hang it.
 **Cost.** A few idle threads per node.
 
 **Test.** `tests/simulation/test_wait_status.py::test_no_node_starts_a_thread_during_training` and
-`tests/net/test_memory_errors.py::test_send_thread_starts_after_a_failed_start`
+`tests/unit/net/test_memory_errors.py::test_send_thread_starts_after_a_failed_start`

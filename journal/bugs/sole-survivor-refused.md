@@ -11,4 +11,4 @@ empty its directory, while training continued without any approval. Release 0.2.
 a run without an ID. The halt also said `continue from step 0` at step 2, because it names the session's first head. It now
 gives both steps.
 
-**Test.** `tests/cluster/test_other_runs.py::test_late_spare_replica_that_alone_survived_halts_until_every_party_approves`
+**Test.** `tests/cluster/admission/test_other_runs.py::test_late_spare_replica_that_alone_survived_halts_until_every_party_approves`

@@ -13,4 +13,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/data/test_directory_entries.py::test_part_file_is_recognized_under_its_writers_suffix`.
+**Test.** `tests/unit/data/test_directory_entries.py::test_part_file_is_recognized_under_its_writers_suffix`.

@@ -15,5 +15,5 @@ that starts with only regional dates; refusing single cells would refuse sort co
 
 **Cost.** A 16-digit number whose last digit a spreadsheet has set to 0 is a valid other key.
 
-**Test.** `tests/data/test_holdout.py::test_separators_and_prefixes_do_not_change_a_key`, `test_rounded_key_is_refused`,
+**Test.** `tests/unit/data/test_holdout.py::test_separators_and_prefixes_do_not_change_a_key`, `test_rounded_key_is_refused`,
 `test_regional_date_key_needs_a_date_format`, `test_placeholder_key_is_named`

@@ -15,4 +15,4 @@ The test's exemption is gone.
 
 **Cost.** Database format 3 can never be used.
 
-**Test.** `tests/commit/test_storage_faults.py::test_each_flipped_bit_of_the_file_header_is_repaired`
+**Test.** `tests/unit/commit/test_storage_faults.py::test_each_flipped_bit_of_the_file_header_is_repaired`

@@ -15,4 +15,4 @@ compares the values.
 
 **Cost.** None.
 
-**Test.** `tests/nn/test_torch_modules.py::test_single_row_may_lose_its_row_axis`.
+**Test.** `tests/unit/nn/test_torch_modules.py::test_single_row_may_lose_its_row_axis`.

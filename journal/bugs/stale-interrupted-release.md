@@ -28,5 +28,5 @@ a second model without consent: a restored newer backup has later steps that com
 **Cost.** `SessionConfig` has a new field.
 
 **Test.**
-`tests/cluster/test_second_release.py::test_restored_silo_forgets_an_interrupted_release_that_steps_have_followed`, and
-`tests/silo/test_interrupted_release.py` for the cases that must keep the validation
+`tests/cluster/releases/test_second_release.py::test_restored_silo_forgets_an_interrupted_release_that_steps_have_followed`, and
+`tests/unit/silo/test_interrupted_release.py` for the cases that must keep the validation

@@ -17,4 +17,4 @@ copies like `part-0 (1).parquet`. Files that were copied out of such a table can
 
 **Cost.** A few `stat` calls per directory; not measured. A run that read such parts does not resume.
 
-**Test.** `tests/data/test_files.py::test_staged_part_files_are_skipped_as_by_arrow` and the tests after it.
+**Test.** `tests/unit/data/test_files.py::test_staged_part_files_are_skipped_as_by_arrow` and the tests after it.

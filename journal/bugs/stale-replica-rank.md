@@ -2,7 +2,7 @@
 
 **Status.** Fixed before any release.
 
-**Found by.** An independent reading of `coordinator/failover.py`.
+**Found by.** An independent reading of `coordinator/standby/failover.py`.
 
 **Symptom.** An elected coordinator with an empty disk connected to its lagging replica, and sent its record count of 0. Before the answer arrived,
 it copied the other server's chain and confirmed further steps. It still lost the comparison, so a coordinator without those records took over.

@@ -28,4 +28,4 @@ servers' approvals with its head, which changes `head.v1` and was not attempted.
 
 **Cost.** One file replacement at the first commit after an approval.
 
-**Test.** `tests/commit/test_silo_head.py::test_backup_of_an_unused_approval_does_not_cover_a_second_loss`
+**Test.** `tests/unit/commit/test_silo_head.py::test_backup_of_an_unused_approval_does_not_cover_a_second_loss`

@@ -14,4 +14,4 @@ the older database.
 
 **Cost.** None.
 
-**Test.** `tests/commit/test_storage_faults.py::test_a_backup_that_is_copied_over_a_killed_server_is_intact`
+**Test.** `tests/unit/commit/test_storage_faults.py::test_a_backup_that_is_copied_over_a_killed_server_is_intact`

@@ -17,4 +17,4 @@ evaluates the assumptions for each row count up to 65,536. The three operators h
 
 **Cost.** A stored float32 model's tolerance holds only on the sample, as in 0.2.0.
 
-**Test.** `tests/nn/test_onnx_operators.py::test_stored_model_that_its_release_exported_is_exported`
+**Test.** `tests/unit/nn/test_onnx_operators.py::test_stored_model_that_its_release_exported_is_exported`

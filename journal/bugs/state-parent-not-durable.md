@@ -15,4 +15,4 @@ which also lets a node start under a parent with mode 0711.
 
 **Cost.** One directory fsync per ancestor at start-up.
 
-**Test.** `tests/cli/test_durable_files.py::test_state_directory_is_durable`
+**Test.** `tests/unit/cli/test_durable_files.py::test_state_directory_is_durable`

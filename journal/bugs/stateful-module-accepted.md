@@ -16,6 +16,6 @@ or a container, or a much rarer random event, still passes.
 
 **Cost.** Four more calls per probe. Stored runs and models of such modules are refused.
 
-**Test.** `tests/nn/test_torch_modules.py::test_problem_that_the_initial_outputs_hide_is_refused` and
+**Test.** `tests/unit/nn/test_torch_modules.py::test_problem_that_the_initial_outputs_hide_is_refused` and
 `test_counter_that_does_not_affect_the_outputs_is_accepted`.
 `test_call_counter_in_a_container_is_refused` is expected to fail.

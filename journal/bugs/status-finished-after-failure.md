@@ -13,4 +13,4 @@ directory, so the status stays that of the last node that ran there.
 
 **Cost.** None.
 
-**Test.** `tests/cli/test_process_environment.py::test_a_busy_metrics_port_replaces_the_status_of_a_finished_node`
+**Test.** `tests/unit/cli/test_process_environment.py::test_a_busy_metrics_port_replaces_the_status_of_a_finished_node`

@@ -13,4 +13,4 @@
 
 **Cost.** Such a command now creates its state directory.
 
-**Test.** `tests/cli/test_process_environment.py::test_refused_option_replaces_the_status_of_a_finished_node`
+**Test.** `tests/unit/cli/test_process_environment.py::test_refused_option_replaces_the_status_of_a_finished_node`

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/cli/test_process_environment.py::test_status_does_not_depend_on_the_pid_namespace`
+**Test.** `tests/unit/cli/test_process_environment.py::test_status_does_not_depend_on_the_pid_namespace`

@@ -16,6 +16,6 @@ fixed list, so that a server cannot put text into another party's status.
 
 **Cost.** A new message, `DiskFault`. Speed was not measured.
 
-**Test.** `tests/cluster/test_blocked_disk.py`,
+**Test.** `tests/cluster/storage/test_blocked_disk.py`,
 `tests/simulation/test_wait_status.py::test_server_with_a_full_disk_is_named` and
 `tests/simulation/test_wait_status.py::test_helper_that_awaits_approval_does_not_name_itself`

@@ -14,4 +14,4 @@ synchronization.
 
 **Cost.** A server with a lost chain reports step 0 until it has copied the other's.
 
-**Test.** `tests/cluster/test_status_after_loss.py::test_status_follows_a_chain_that_was_lost`.
+**Test.** `tests/cluster/status/test_status_after_loss.py::test_status_follows_a_chain_that_was_lost`.

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/cluster/test_local_recovery.py::test_a_stop_reports_the_last_committed_step`
+**Test.** `tests/cluster/local_runs/test_local_recovery.py::test_a_stop_reports_the_last_committed_step`

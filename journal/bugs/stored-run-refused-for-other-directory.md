@@ -13,4 +13,4 @@ does so for names like `docs` and `logs`.
 
 **Cost.** None.
 
-**Test.** `tests/data/test_directory_entries.py::test_only_a_run_with_a_log_ignores_a_directory_of_unknown_files`.
+**Test.** `tests/unit/data/test_directory_entries.py::test_only_a_run_with_a_log_ignores_a_directory_of_unknown_files`.

@@ -33,7 +33,7 @@ ignores an earlier outage, the helper's workers never count as down, and no repl
 
 **Cost.** None. A bank with a remedy is still late after 0.08 s by design.
 
-**Test.** `tests/cluster/test_stragglers.py::test_silo_in_a_long_validation_is_not_named`,
+**Test.** `tests/cluster/slow_banks/test_stragglers.py::test_silo_in_a_long_validation_is_not_named`,
 `tests/simulation/test_server_faults.py`,
 `tests/simulation/test_failover.py::test_server_fault_defers_no_bank_with_the_default_timeouts` and
 `test_bank_is_late_after_the_default_minimum_timeout`.

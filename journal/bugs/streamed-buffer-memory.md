@@ -13,4 +13,4 @@ and ADOPT up to 1.43. The estimate assumed that each worker of a pair is the pri
 
 **Cost.** The dry run took 8 to 40 ms per session for 26,000 parameters. A worker's estimate is up to 256 MiB higher.
 
-**Test.** `tests/coordinator/test_stream_planner.py::test_queued_updates_fit_the_memory_bound_and_the_estimate_of_one_worker`
+**Test.** `tests/unit/coordinator/test_stream_planner.py::test_queued_updates_fit_the_memory_bound_and_the_estimate_of_one_worker`

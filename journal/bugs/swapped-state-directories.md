@@ -14,4 +14,4 @@ That file is used because the directories of earlier releases have it too.
 
 **Cost.** A server cannot be started on a copy of the other server's directory. An empty one copies the chain.
 
-**Test.** `tests/cli/test_stored_state.py::test_state_directory_of_another_node_is_refused`
+**Test.** `tests/unit/cli/test_stored_state.py::test_state_directory_of_another_node_is_refused`

@@ -14,4 +14,4 @@ its file lists at the address, and names both.
 
 **Cost.** One field in the greeting.
 
-**Test.** `tests/cluster/test_shared_inputs.py::test_address_of_another_worker_is_refused`.
+**Test.** `tests/cluster/admission/test_shared_inputs.py::test_address_of_another_worker_is_refused`.

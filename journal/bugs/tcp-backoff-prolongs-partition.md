@@ -15,4 +15,4 @@ partition was not repeated.
 **Cost.** A link with a round trip above 1 s retransmits needlessly (not measured). A connection whose receiver read
 nothing for 45 s stayed open.
 
-**Test.** `tests/net/test_retransmission.py::test_segment_is_retransmitted_soon_after_a_partition`.
+**Test.** `tests/unit/net/test_retransmission.py::test_segment_is_retransmitted_soon_after_a_partition`.

@@ -13,4 +13,4 @@ steps for the jump.
 
 **Cost.** One optional key in `progress.jsonl`. A rewind that release 0.1.0 logged has no mark.
 
-**Test.** `tests/cli/test_report.py::test_throughput_includes_the_steps_after_a_rewind`.
+**Test.** `tests/unit/cli/test_report.py::test_throughput_includes_the_steps_after_a_rewind`.

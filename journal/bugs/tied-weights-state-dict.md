@@ -13,4 +13,4 @@ digests are unchanged.
 
 **Cost.** The copies' size. Files of earlier releases still need `strict=False`.
 
-**Test.** `tests/nn/test_torch_modules.py::test_file_with_tied_weights_loads_in_pytorch`.
+**Test.** `tests/unit/nn/test_torch_modules.py::test_file_with_tied_weights_loads_in_pytorch`.

@@ -16,4 +16,4 @@ rewrites short times and whole days itself, so that callers who pass `10:30` or 
 **Cost.** A new run with such cells has another digest. The rule belongs to category version 3, so stored runs and
 models keep their reading; the `cell_forms` fixtures of both releases test that.
 
-**Test.** `tests/data/test_equal_categories.py::test_time_text_equals_its_typed_value`.
+**Test.** `tests/unit/data/test_equal_categories.py::test_time_text_equals_its_typed_value`.

@@ -14,4 +14,4 @@ remains current.
 
 **Cost.** None.
 
-**Test.** `tests/commit/test_silo_head.py::test_approval_survives_a_torn_write_of_the_head`
+**Test.** `tests/unit/commit/test_silo_head.py::test_approval_survives_a_torn_write_of_the_head`

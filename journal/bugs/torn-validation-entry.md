@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/silo/test_validation_log.py::test_torn_entry_is_rewritten`
+**Test.** `tests/unit/silo/test_validation_log.py::test_torn_entry_is_rewritten`

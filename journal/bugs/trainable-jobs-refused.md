@@ -24,5 +24,5 @@ the same job with weights and `eps` multiplied by 512 ends 1.8e-3 away too.
 **Cost.** The small `eps` takes the plan with truncations, the wide update and one more range check. Not timed. Weights that
 are all below 2^-21 are still refused, and so is an `eps` of 1e-12 with a `betas[0]` of 0.999 in some jobs.
 
-**Test.** `tests/nn/test_precision_settings.py::test_job_that_release_0_1_0_trained_well_is_accepted`,
-`tests/nn/test_small_class_weights.py`, and `tests/nn/test_update_tolerance.py`.
+**Test.** `tests/unit/nn/test_precision_settings.py::test_job_that_release_0_1_0_trained_well_is_accepted`,
+`tests/unit/nn/test_small_class_weights.py`, and `tests/unit/nn/test_update_tolerance.py`.

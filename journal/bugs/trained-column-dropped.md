@@ -17,4 +17,4 @@ requires fewer than 4 weights to be within 1e-9.
 **Cost.** An earlier model no longer ignores an untrained column with fewer than 4 server weights whose decay totals
 between 1e-9 and 2^-16. Such a column cannot be told from a trained one.
 
-**Test.** `tests/test_untrained_columns.py::test_trained_weight_near_its_initial_value_is_applied`.
+**Test.** `tests/unit/inference/test_untrained_columns.py::test_trained_weight_near_its_initial_value_is_applied`.

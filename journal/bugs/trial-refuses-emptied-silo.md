@@ -13,4 +13,4 @@ settings that change the job hash.
 
 **Cost.** With a reachable server, a new run is refused only once every bank has connected. `check` still refuses it at once.
 
-**Test.** `tests/cli/test_regression_targets.py::test_emptied_silo_rejoins_a_run_that_began_without_a_trial`.
+**Test.** `tests/unit/cli/test_regression_targets.py::test_emptied_silo_rejoins_a_run_that_began_without_a_trial`.

@@ -27,4 +27,4 @@ The final seal comes from the chain, so a bank without the file asks for the sam
 **Cost.** 16 bytes per export and bank. The banks learn nothing more, because the replay computes both states. A server that has lost the run's
 storage key now fails the verification, until the banks move the file away, which it could not open either.
 
-**Test.** `tests/verification/test_sealed_states.py`. Both tests ended with `passed` before.
+**Test.** `tests/cluster/verification/test_sealed_states.py`. Both tests ended with `passed` before.

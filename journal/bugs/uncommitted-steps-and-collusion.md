@@ -14,6 +14,6 @@ against collusion is another protocol.
 
 **Cost.** None.
 
-**Test.** In `tests/tampering/test_undetected_deviations.py`:
+**Test.** In `tests/cluster/tampering/test_undetected_deviations.py`:
 `test_bank_unmasks_at_most_two_uncommitted_steps_and_none_under_defer` and
 `test_unmasking_the_server_weights_needs_the_keys_of_both_servers`.

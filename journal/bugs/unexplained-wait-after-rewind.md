@@ -16,5 +16,5 @@
 
 **Cost.** None.
 
-**Test.** `tests/cluster/test_rewound_releases.py::test_wait_for_a_bank_after_a_rewind_names_a_working_remedy`.
+**Test.** `tests/cluster/releases/test_rewound_releases.py::test_wait_for_a_bank_after_a_rewind_names_a_working_remedy`.
 `test_departed_bank_does_not_delay_a_release_after_a_rewind` is expected to fail.

@@ -16,5 +16,5 @@ record that is not a step, and copied again.
 
 **Cost.** Two `stat` calls per transaction, and one directory listing per checkpoint, validation and export.
 
-**Test.** `tests/commit/test_storage_faults.py::test_a_removed_database_confirms_no_record` and
+**Test.** `tests/unit/commit/test_storage_faults.py::test_a_removed_database_confirms_no_record` and
 `test_removed_payloads_are_copied_before_the_next_checkpoint`

@@ -14,4 +14,4 @@ explanation.
 **Cost.** None.
 
 **Test.**
-`tests/compatibility/test_upgrade_steps.py::test_run_without_a_fingerprint_is_refused_if_its_gradients_were_wrong`
+`tests/cluster/compatibility/test_upgrade_steps.py::test_run_without_a_fingerprint_is_refused_if_its_gradients_were_wrong`

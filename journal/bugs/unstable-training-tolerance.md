@@ -54,6 +54,6 @@ in the kernels, the comparisons and the protocol.
 
 **Cost.** None.
 
-**Test.** In `tests/test_fixed_point_limits.py`, `test_job_with_small_batches_is_within_the_benchmark_tolerance` is an expected failure, and
+**Test.** In `tests/unit/reference/test_fixed_point_limits.py`, `test_job_with_small_batches_is_within_the_benchmark_tolerance` is an expected failure, and
 `test_unstable_job_keeps_the_tolerance_of_one_update` passes. A first version claimed that
 fixed point ends at most 4 times as far away as float64 with initial weights rounded to 16 bits. That was wrong: 3.4e-2 against 5.1e-3.

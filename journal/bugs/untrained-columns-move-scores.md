@@ -22,6 +22,6 @@ file nor its own data trained.
 truncation in the setup, not timed. Metrics change if a validation file has values of such a column, and early stopping
 with them.
 
-**Test.** `tests/test_untrained_columns.py::test_untrained_columns_are_ignored_whatever_their_weights` and
+**Test.** `tests/unit/inference/test_untrained_columns.py::test_untrained_columns_are_ignored_whatever_their_weights` and
 `test_untrained_columns_do_not_move_the_validation_metrics`.
 `test_model_of_release_0_1_0_gets_a_warning_about_untrained_columns` covers the warning.

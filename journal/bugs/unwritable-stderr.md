@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/cli/test_process_environment.py::test_exit_status_ignores_the_standard_streams`
+**Test.** `tests/unit/cli/test_process_environment.py::test_exit_status_ignores_the_standard_streams`

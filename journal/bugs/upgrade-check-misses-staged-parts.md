@@ -16,5 +16,5 @@ That covers any file that only one of the releases reads. The old scan in `cache
 standardized columns has none, so its profile is always used: after a start with wrong data, `check` fails until the silo is started
 with the right data. 2c5c32f wrote no profile, and read no part files.
 
-**Tests.** `tests/cli/test_stored_state.py::test_check_compares_row_counts_without_a_stored_digest` and
+**Tests.** `tests/unit/cli/test_stored_state.py::test_check_compares_row_counts_without_a_stored_digest` and
 `test_check_ignores_the_row_counts_of_data_that_the_servers_refused`.

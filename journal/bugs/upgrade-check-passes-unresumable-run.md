@@ -16,4 +16,4 @@ detect.
 A silo stores the digest only with a released model, and 2c5c32f never did, so other runs are
 compared [only by row count](upgrade-check-misses-staged-parts.md).
 
-**Test.** `tests/compatibility/test_upgrade_steps.py::test_check_compares_the_data_with_that_of_the_stored_run`.
+**Test.** `tests/cluster/compatibility/test_upgrade_steps.py::test_check_compares_the_data_with_that_of_the_stored_run`.

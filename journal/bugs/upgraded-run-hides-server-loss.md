@@ -13,4 +13,4 @@
 **Cost.** None.
 
 **Test.**
-`tests/cluster/test_combined_faults.py::test_empty_server_checks_the_head_of_a_silo_with_an_older_setup_version`
+`tests/cluster/faults/test_combined_faults.py::test_empty_server_checks_the_head_of_a_silo_with_an_older_setup_version`

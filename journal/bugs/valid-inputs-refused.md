@@ -17,6 +17,6 @@ traceback, and the row number comes from Arrow's error.
 
 **Cost.** None.
 
-**Test.** `tests/data/test_csv_quotes.py::test_multiline_address_with_as_many_commas_as_a_row_is_one_cell` and the tests
-after it; `tests/data/test_files.py::test_silo_names_and_ignored_entries` and
+**Test.** `tests/unit/data/test_csv_quotes.py::test_multiline_address_with_as_many_commas_as_a_row_is_one_cell` and the tests
+after it; `tests/unit/data/test_files.py::test_silo_names_and_ignored_entries` and
 `::test_error_names_the_part_file_and_its_row`.

@@ -14,4 +14,4 @@ sums decode as before.
 
 **Cost.** Six truncations in sequence at the end of each validation. Not measured.
 
-**Test.** `tests/cluster/test_bank_view.py::test_validation_sums_have_no_separate_carries`
+**Test.** `tests/cluster/privacy/test_bank_view.py::test_validation_sums_have_no_separate_carries`

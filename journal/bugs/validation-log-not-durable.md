@@ -13,4 +13,4 @@ validations that the file lacks, even those before a snapshot.
 
 **Cost.** One fsync per validation, not measured.
 
-**Test.** `tests/silo/test_validation_log.py::test_entry_is_durable_before_the_record_is_acknowledged`
+**Test.** `tests/unit/silo/test_validation_log.py::test_entry_is_durable_before_the_record_is_acknowledged`

@@ -14,5 +14,5 @@ wait forever for servers that have exited. It still exits after `--linger` witho
 
 **Cost.** Such a silo needs both coordinators, and stays while only the orchestrator runs.
 
-**Test.** `tests/cluster/test_combined_faults.py::test_finished_silo_restores_its_validation_log`, and
+**Test.** `tests/cluster/faults/test_combined_faults.py::test_finished_silo_restores_its_validation_log`, and
 `test_finished_silo_restores_an_earlier_line_of_its_validation_log`

@@ -12,8 +12,8 @@ fraud row's logit. With the released model, they showed whether a row was among 
 **Cause.** The bank that owned a row computed its loss and its bin, and every bank computed the metrics from the summed bins.
 
 **Fix.** Each row task divides the logit by its row's scale, evaluates the loss as a hinge plus a polynomial per segment, and
-adds a one-hot bin to the sum, all on shares (`nn/shared_metrics.py`). One parameter task computes the three ranking metrics
-from the summed bins and releases them with bins 64 times as wide (`nn/reduced_summary.py`). In the measurements above, such
+adds a one-hot bin to the sum, all on shares (`nn/metrics/shared_metrics.py`). One parameter task computes the three ranking metrics
+from the summed bins and releases them with bins 64 times as wide (`nn/metrics/reduced_summary.py`). In the measurements above, such
 bins gave an AUC of 0.57 to 0.66, so they still say something about the validation rows. A bank's own metrics are only its row count:
 any sum over its own logits would be a further view of the weights.
 
@@ -36,5 +36,5 @@ of 8. A local run with 150,000 validation rows and one worker per server took 18
 shared machine), and its `verify` 3.9 s instead of 2.3 s. A worker's peak memory did not rise. The report's curve is coarser.
 `loss` differs by up to 1e-6 times the class weight, and `average_precision` by 1e-9.
 
-**Test.** `tests/privacy/test_private_validation_view.py`, `tests/cluster/test_private_validation.py` and
-`tests/nn/test_shared_metrics.py`.
+**Test.** `tests/cluster/privacy/test_private_validation_view.py`, `tests/cluster/validation/test_private_validation.py` and
+`tests/unit/nn/test_shared_metrics.py`.

@@ -14,4 +14,4 @@ The model file has the optimizer's finer weights. A small residual magnifies the
 It would also change the digest, and add an error of up to 2^-12 to each weight. Finer weights in the validation were not
 built: the range checks' bounds assume 20 bits for a unit's weights.
 
-**Test.** `tests/test_validation_scores.py`.
+**Test.** `tests/unit/inference/test_validation_scores.py`.

@@ -18,4 +18,4 @@ tasks, in which a paused bank blocks the others.
 **Cost.** Validations of wide server layers or many banks overlap fewer round trips. Speed was not measured.
 
 **Test.**
-`tests/silo/test_backpressure.py::test_validation_material_in_progress_does_not_grow_with_the_route_count`.
+`tests/unit/silo/test_backpressure.py::test_validation_material_in_progress_does_not_grow_with_the_route_count`.

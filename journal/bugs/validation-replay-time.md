@@ -13,4 +13,4 @@ validations.
 
 **Cost.** `Subscribe` has two new fields.
 
-**Test.** `tests/silo/test_validation_log.py::test_replay_omits_the_logged_validations`
+**Test.** `tests/unit/silo/test_validation_log.py::test_replay_omits_the_logged_validations`

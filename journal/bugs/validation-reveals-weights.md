@@ -23,7 +23,7 @@ second model. Each silo now stores the validation in `release.v1` like a release
 **Cost.** Early stopping and learning curves need consent. Since the [integer loss](../integer-loss.md), that is the narrower
 `--allow-intermediate-validation`, and the loss stays on shares.
 
-**Test.** `tests/cli/test_gradient_sharing.py::test_intermediate_validation_is_refused` and
-`tests/cluster/test_release.py::test_no_step_follows_the_validation_of_an_interrupted_release`.
-`tests/cluster/test_second_release.py::test_rewind_past_the_validation_of_an_interrupted_release` covers the rewind.
+**Test.** `tests/unit/cli/test_gradient_sharing.py::test_intermediate_validation_is_refused` and
+`tests/cluster/releases/test_release.py::test_no_step_follows_the_validation_of_an_interrupted_release`.
+`tests/cluster/releases/test_second_release.py::test_rewind_past_the_validation_of_an_interrupted_release` covers the rewind.
 `test_every_job_without_silo_weights_or_exports_needs_no_option` is expected to fail.

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/compatibility/test_upgrade_steps.py::test_existing_run_ignores_a_validation_subdirectory_without_tables`.
+**Test.** `tests/cluster/compatibility/test_upgrade_steps.py::test_existing_run_ignores_a_validation_subdirectory_without_tables`.

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/cli/test_stored_state.py::test_verify_gives_a_remedy_for_a_log_that_is_older_than_the_model`
+**Test.** `tests/unit/cli/test_stored_state.py::test_verify_gives_a_remedy_for_a_log_that_is_older_than_the_model`

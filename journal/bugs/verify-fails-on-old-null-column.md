@@ -13,4 +13,4 @@
 **Cost.** None.
 
 **Test.**
-`tests/compatibility/test_stored_inputs.py::test_verify_accepts_the_std_that_format_1_stores_for_a_null_column`.
+`tests/cluster/compatibility/test_stored_inputs.py::test_verify_accepts_the_std_that_format_1_stores_for_a_null_column`.

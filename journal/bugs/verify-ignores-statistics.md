@@ -13,4 +13,4 @@ were off by up to 0.90.
 
 **Cost.** None.
 
-**Test.** `tests/test_api.py::test_verify_compares_the_column_statistics`
+**Test.** `tests/cluster/local_runs/test_api.py::test_verify_compares_the_column_statistics`

@@ -15,5 +15,5 @@ compare the digests.
 
 **Cost.** None.
 
-**Test.** `tests/cli/test_stored_state.py::test_verify_fails_without_a_part_of_the_validation_data`, and
+**Test.** `tests/unit/cli/test_stored_state.py::test_verify_fails_without_a_part_of_the_validation_data`, and
 `test_verify_fails_for_a_changed_label_that_no_batch_has_used`

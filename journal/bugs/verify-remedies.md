@@ -16,5 +16,5 @@ identity, except that of a bank without which it releases the model.
 
 **Cost.** None.
 
-**Test.** `tests/test_api.py::test_verify_names_a_different_job_with_fewer_steps`,
+**Test.** `tests/cluster/local_runs/test_api.py::test_verify_names_a_different_job_with_fewer_steps`,
 `test_remedy_of_verify_restores_a_lost_log` and `test_local_does_not_replace_a_lost_identity`

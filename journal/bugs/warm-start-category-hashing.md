@@ -21,4 +21,4 @@ earlier versions after a refusal, and reports the refusal if the servers name th
 scans its files twice, once per cache. An invalid file with categorical columns is read up to three times before its error.
 Not timed.
 
-**Test.** `tests/compatibility/test_category_hashing.py` and `tests/silo/test_setup_version.py`.
+**Test.** `tests/cluster/compatibility/test_category_hashing.py` and `tests/unit/silo/test_setup_version.py`.

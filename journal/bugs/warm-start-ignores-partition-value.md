@@ -13,4 +13,4 @@ version, which a warm start inherits.
 
 **Cost.** None.
 
-**Test.** `tests/compatibility/test_upgrade_steps.py::test_only_a_new_run_fills_nulls_from_a_partition_name`
+**Test.** `tests/cluster/compatibility/test_upgrade_steps.py::test_only_a_new_run_fills_nulls_from_a_partition_name`

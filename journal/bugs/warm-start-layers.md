@@ -13,4 +13,4 @@ choice of `bce` or `focal` change no score, so they may still differ.
 
 **Cost.** None.
 
-**Test.** `tests/test_warm_start.py::test_other_layers_with_the_same_tensors_are_refused`.
+**Test.** `tests/cluster/continued_runs/test_warm_start.py::test_other_layers_with_the_same_tensors_are_refused`.

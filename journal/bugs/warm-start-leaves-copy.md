@@ -14,4 +14,4 @@ memory. Only the latter has `model.warm_start`. Its test read both models from f
 
 **Cost.** None.
 
-**Test.** `tests/silo/test_release_store.py::test_rewrite_of_a_warm_started_model_leaves_no_copy`
+**Test.** `tests/unit/silo/test_release_store.py::test_rewrite_of_a_warm_started_model_leaves_no_copy`

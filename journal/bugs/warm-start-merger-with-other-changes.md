@@ -15,4 +15,4 @@ Comparing all subsets was rejected: 20 banks have a million, so ordinary runs wo
 
 **Cost.** More [false refusals](new-banks-with-departed-row-count.md), above all with round row counts.
 
-**Test.** The three `beside` cases with a merger or split in `tests/test_warm_start.py::test_moved_rows_are_refused`
+**Test.** The three `beside` cases with a merger or split in `tests/cluster/continued_runs/test_warm_start.py::test_moved_rows_are_refused`

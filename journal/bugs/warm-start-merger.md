@@ -15,5 +15,5 @@ is a merger under a new name.
 
 **Cost.** That of the fingerprint.
 
-**Test.** `tests/test_warm_start.py::test_moved_rows_are_refused` and
+**Test.** `tests/cluster/continued_runs/test_warm_start.py::test_moved_rows_are_refused` and
 `test_merger_is_refused_for_a_file_without_a_row_fingerprint`.

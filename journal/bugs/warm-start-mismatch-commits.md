@@ -20,4 +20,4 @@ confirm a guess of the earlier model.
 **Cost.** The servers learn which banks have equal files. `check` cannot detect the difference.
 
 **Test.**
-`tests/cluster/test_shared_inputs.py::test_bank_with_another_warm_start_file_is_refused_before_the_setup`.
+`tests/cluster/admission/test_shared_inputs.py::test_bank_with_another_warm_start_file_is_refused_before_the_setup`.

@@ -16,4 +16,4 @@ refusal it applies to the setup, so a run that has begun still resumes. The cons
 
 **Cost.** One fingerprint at each start of a silo, not timed.
 
-**Test.** `tests/test_warm_start.py::test_module_must_compute_the_values_of_the_file`.
+**Test.** `tests/cluster/continued_runs/test_warm_start.py::test_module_must_compute_the_values_of_the_file`.

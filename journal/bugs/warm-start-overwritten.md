@@ -14,4 +14,4 @@ would write.
 
 **Cost.** None.
 
-**Test.** `tests/test_warm_start.py::test_run_does_not_replace_its_warm_start_file`.
+**Test.** `tests/cluster/continued_runs/test_warm_start.py::test_run_does_not_replace_its_warm_start_file`.

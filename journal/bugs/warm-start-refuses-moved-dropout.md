@@ -17,4 +17,4 @@ its layer, and then all modules must keep their indexes.
 
 **Cost.** None.
 
-**Test.** `tests/test_warm_start.py::test_dropout_may_change_before_a_layer_with_weights`
+**Test.** `tests/cluster/continued_runs/test_warm_start.py::test_dropout_may_change_before_a_layer_with_weights`

@@ -29,5 +29,5 @@ Trained rows under a new name with another row count were [a separate bug](merge
 of the whole table. A corrected input value is now refused too. A joining bank with a departed bank's row count changes
 the digest.
 
-**Test.** `tests/test_warm_start.py::test_moved_rows_are_refused` and `test_identified_rows_keep_their_holdout`. The
+**Test.** `tests/cluster/continued_runs/test_warm_start.py::test_moved_rows_are_refused` and `test_identified_rows_keep_their_holdout`. The
 open case is `test_reordered_rows_are_not_validated_on_after_another_bank_has_left`.

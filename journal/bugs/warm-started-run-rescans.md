@@ -13,4 +13,4 @@ name, so two scans overwrote each other.
 
 **Cost.** None.
 
-**Test.** `tests/compatibility/test_upgrade_steps.py::test_scans_of_two_setup_versions_are_both_kept`
+**Test.** `tests/cluster/compatibility/test_upgrade_steps.py::test_scans_of_two_setup_versions_are_both_kept`

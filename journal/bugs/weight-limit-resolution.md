@@ -17,4 +17,4 @@ tolerance, for an error of 0.26%), and warm starts after a range error have need
 **Cost.** The tolerance for limits from 64 to 512 is 2 to 16 times wider than first stated. No digest changes, and
 stored runs resume.
 
-**Test.** `tests/nn/test_precision_settings.py::test_only_a_new_run_is_refused_for_its_weight_limit`.
+**Test.** `tests/unit/nn/test_precision_settings.py::test_only_a_new_run_is_refused_for_its_weight_limit`.

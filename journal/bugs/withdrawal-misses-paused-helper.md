@@ -16,4 +16,4 @@ previous hello until its own restart. So a withdrawal holds at both coordinators
 **Fix.** None was attempted. The same wait without the option would delay every finished silo of a private job while the helper is
 down, and would still miss a pause that exceeds the timeout. Without a timeout, that silo could not exit.
 
-**Test.** `tests/cluster/test_rewound_releases.py::test_withdrawal_of_a_finished_bank_reaches_a_paused_helper`, expected to fail.
+**Test.** `tests/cluster/releases/test_rewound_releases.py::test_withdrawal_of_a_finished_bank_reaches_a_paused_helper`, expected to fail.

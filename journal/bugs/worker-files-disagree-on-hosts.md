@@ -17,4 +17,4 @@ would be simpler, but an attempt could then start before one is accepted, and a 
 **Cost.** Two fields in `WorkerState`.
 
 **Test.**
-`tests/cluster/test_shared_inputs.py::test_parties_may_disagree_on_which_workers_share_a_host[orchestrator/worker-1]`
+`tests/cluster/admission/test_shared_inputs.py::test_parties_may_disagree_on_which_workers_share_a_host[orchestrator/worker-1]`

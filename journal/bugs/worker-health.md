@@ -19,4 +19,4 @@ reported as such.
 over 20 s shows `waiting` during a process's first three steps. Speed was not measured.
 
 **Test.** `tests/simulation/test_wait_status.py::test_workers_name_a_bank_that_is_down` and
-`tests/runtime/test_overdue_status.py`
+`tests/unit/runtime/test_overdue_status.py`

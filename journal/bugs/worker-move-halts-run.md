@@ -18,4 +18,4 @@ demand. A full mesh in every run would be simpler, but squares the peer connecti
 
 **Cost.** One field in `WorkerHello`.
 
-**Test.** `tests/cluster/test_shared_inputs.py::test_parties_may_disagree_on_which_workers_share_a_host`.
+**Test.** `tests/cluster/admission/test_shared_inputs.py::test_parties_may_disagree_on_which_workers_share_a_host`.

@@ -16,4 +16,4 @@ distinguish this from a restart after the end.
 
 **Cost.** The operator also runs `rewind` on workers that were down at the halt.
 
-**Test.** `tests/cluster/test_finished_run_damage.py::test_workers_of_a_rewound_run_await_their_coordinators`
+**Test.** `tests/cluster/storage/test_finished_run_damage.py::test_workers_of_a_rewound_run_await_their_coordinators`

@@ -14,5 +14,5 @@ takes the interval type from Spark's metadata.
 
 **Cost.** Texts that differ only in the number of backslashes share a category.
 
-**Test.** `tests/data/test_equal_categories.py::test_notation_of_another_writer_is_the_same_category_or_refused`.
+**Test.** `tests/unit/data/test_equal_categories.py::test_notation_of_another_writer_is_the_same_category_or_refused`.
 A bare count is a [documented limit](remaining-category-notations.md).

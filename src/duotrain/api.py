@@ -23,16 +23,15 @@ from duotrain.agent.client import submit_job as submit_job
 from duotrain.agent.client import submit_verification as submit_verification
 from duotrain.agent.client import wait_for_runs as wait_for_runs
 from duotrain.agent.run_list import RunInfo as RunInfo
-from duotrain.commit.database import DATABASE_FILE_NAME
-from duotrain.commit.files import LOCK_FILE_NAME, translate_os_errors
+from duotrain.commit.persistence.database import DATABASE_FILE_NAME
 from duotrain.compatibility.positional_split import resolve_split
 from duotrain.config.job import Job
 from duotrain.config.job_file import load_job
 from duotrain.config.run_rules import SETUP_VERSION
-from duotrain.data.batches import BatchStream
-from duotrain.data.files import find_silo_files
-from duotrain.data.holdout import concatenate_holdouts
-from duotrain.data.table import scan_table
+from duotrain.data.batching.batches import BatchStream
+from duotrain.data.preparation.holdout import concatenate_holdouts
+from duotrain.data.preparation.table import scan_table
+from duotrain.data.sources.files import find_silo_files
 from duotrain.errors import ConfigError, StorageError
 from duotrain.inspection.status import RunStatus
 from duotrain.inspection.step_log import read_kinds, read_plans, read_setup_version
@@ -49,11 +48,12 @@ from duotrain.model_file import (
     read_split_history,
     resolve_run_rules,
 )
-from duotrain.nn.module_fingerprint import list_factories
 from duotrain.nn.pytorch.layer import isolate_module_state
+from duotrain.nn.pytorch.module_fingerprint import list_factories
 from duotrain.ring.types import Words
+from duotrain.storage.state_directory import LOCK_FILE_NAME, translate_os_errors
+from duotrain.training.continued_runs.warm_start import find_holdout_refusal
 from duotrain.training.schedule import get_stop_step
-from duotrain.training.warm_start import find_holdout_refusal
 from duotrain.verification.comparison import check_model_categories, find_differing_columns
 from duotrain.verification.result import VerificationResult
 
@@ -88,7 +88,7 @@ def generate_data(
     seed: int = 7,
 ) -> None:
     """Write `directory`/job.toml and one file of synthetic transactions per silo."""
-    from duotrain.data.synthetic import write_synthetic
+    from duotrain.data.synthetic.generator import write_synthetic
 
     with translate_os_errors(Path(directory)):
         write_synthetic(Path(directory), silo_count, row_count, profile=profile, seed=seed)
@@ -131,8 +131,8 @@ def train_reference(
     defaults to the number of committed steps. `on_start` receives each silo's row count, and
     `on_warnings` the warnings about the silos' column profiles.
     """
-    from duotrain.float_reference import FloatRun
-    from duotrain.reference import CentralRun, run_reference
+    from duotrain.reference.fixed_point import CentralRun, run_reference
+    from duotrain.reference.float64 import FloatRun
 
     _check_output_directory(Path(output_directory))
     job = _load_run_job(job_path, replay_directory, steps)
@@ -237,7 +237,7 @@ def verify_run(
     so outside a local run `model_path` must name a bank's model file.
     """
     from duotrain.launcher.run_inputs import find_changed_silos
-    from duotrain.reference import InputDigests, run_reference
+    from duotrain.reference.fixed_point import InputDigests, run_reference
 
     run_path, data_path, digests = Path(run_directory), Path(data_directory), InputDigests()
     log_directory = find_log_directory(run_path)

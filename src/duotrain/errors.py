@@ -32,6 +32,12 @@ class StorageError(DuotrainError):
     """A state directory is locked, full, corrupt or belongs to another run."""
 
 
+class DiskFullError(StorageError):
+    """A write failed for lack of space. Nothing was lost, and the operation can be retried."""
+
+    is_transient = True
+
+
 class HaltError(DuotrainError):
     """Continuing could break a promise, so the run needs an operator's decision."""
 

@@ -19,24 +19,24 @@ import numpy as np
 import safetensors
 from blake3 import blake3
 
-from duotrain.atomic_file import sync_path
-from duotrain.commit.files import translate_os_errors
 from duotrain.compatibility.positional_split import SplitHistory, remove_unreliable_holdouts
 from duotrain.config.job import Job
 from duotrain.config.run_rules import CATEGORY_VERSION, RunRules
 from duotrain.data.cell_forms import ColumnForm
 from duotrain.data.statistics import Statistics
 from duotrain.errors import ConfigError
-from duotrain.nn.module_fingerprint import (
+from duotrain.nn.pytorch.module_fingerprint import (
     compute_module_fingerprint,
     find_tied_tensors,
     list_factories,
     matches_module_fingerprint,
 )
-from duotrain.output_file import open_output, replace_file
 from duotrain.ring.lazy_words import LazyWords, iterate_parts
 from duotrain.ring.types import Floats, Words
-from duotrain.tensor_file import StoredTensor, iterate_float_bytes, write_tensor_file
+from duotrain.storage.atomic_file import sync_path
+from duotrain.storage.output_file import open_output, replace_file
+from duotrain.storage.state_directory import translate_os_errors
+from duotrain.storage.tensor_file import StoredTensor, iterate_float_bytes, write_tensor_file
 
 FORMAT_VERSION = 4
 MODEL_FILE_NAME = "model.safetensors"
@@ -70,7 +70,10 @@ class Model:
 
 
 class TrainingState(NamedTuple):
-    """What a run needs besides the model to continue. training/continuation.py defines both."""
+    """What a run needs besides the model to continue.
+
+    training/continued_runs/continuation.py defines both.
+    """
 
     header: dict[str, Any]
     vectors: Mapping[str, Words | LazyWords]

@@ -8,7 +8,7 @@ import time
 from collections import Counter
 from multiprocessing import get_context
 
-from duotrain.resources import get_core_count
+from duotrain.system.resources import get_core_count
 from simulation.mutants import MUTANTS, apply_mutant
 from simulation.scenario import get_root_directory
 from simulation.schedule import run_schedule

@@ -9,11 +9,11 @@ import msgspec
 from duotrain.commit.record import EMPTY_CHAIN_HASH, Record, compute_record_hash
 from duotrain.model_file import MODEL_FILE_NAME
 from duotrain.protocol.data_messages import ReleasedPart
-from duotrain.reference import run_reference
-from key_use import KeyLog
+from duotrain.reference.fixed_point import run_reference
 from simulation.disk_image import CORRUPT_CONTENT
 from simulation.outputs import describe_model
 from simulation.stored_chain import get_payload_path, is_payload_durable, read_chain
+from support.key_use import KeyLog
 
 MIN_TESTED_PAYLOAD_BYTES = 64
 MAX_SIGN_BYTE_FRACTION = 0.4
@@ -171,7 +171,7 @@ class Checker:
             self.require(is_equal, f"P2: the model of {node.name} differs from the reference's")
 
     def _is_masked(self, payload: bytes):
-        """A coarse test. tests/privacy/ has the exact ones."""
+        """A coarse test. tests/cluster/privacy/ has the exact ones."""
         if self._job.mode == "plaintext" or len(payload) < MIN_TESTED_PAYLOAD_BYTES:
             return True
         return payload.count(0) + payload.count(255) <= MAX_SIGN_BYTE_FRACTION * len(payload)

@@ -5,10 +5,10 @@ import types
 from collections.abc import Callable, Mapping
 from typing import NamedTuple
 
-from mutation import Edit, apply_edits
-from seed_mutants import SEED_MUTANTS
 from simulation import deferral_schedules
 from simulation import mutant_schedules as schedules
+from support.mutation import Edit, apply_edits
+from support.seed_mutants import SEED_MUTANTS
 
 
 class Mutant(NamedTuple):
@@ -38,7 +38,7 @@ _ALL_DERIVATIONS = {
     "worker_count": 3,
 }
 _REPLAY_A_STEP = Edit(
-    "coordinator.record_stream:SiloLink._send_records",
+    "coordinator.silos.record_stream:SiloLink._send_records",
     "subscription.applied.index + 1",
     "max(0, subscription.applied.index)",
 )
@@ -86,21 +86,25 @@ MUTANTS = {
     "acknowledge_before_fsync": Mutant(
         "before both servers fsynced it",
         [
-            Edit("commit.machine:CommitMachine._follow_commit", _ACKNOWLEDGE, "pass"),
+            Edit("commit.replication.machine:CommitMachine._follow_commit", _ACKNOWLEDGE, "pass"),
             Edit(
-                "commit.machine:CommitMachine._follow_commit", _APPEND, f"{_ACKNOWLEDGE}; {_APPEND}"
+                "commit.replication.machine:CommitMachine._follow_commit",
+                _APPEND,
+                f"{_ACKNOWLEDGE}; {_APPEND}",
             ),
         ],
     ),
     "skip_record_fsync": Mutant(
         "before both servers fsynced it",
-        [Edit("commit.database:ChainDatabase.write_records", '"FULL"', '"NORMAL"')],
+        [Edit("commit.persistence.database:ChainDatabase.write_records", '"FULL"', '"NORMAL"')],
     ),
     "skip_payload_fsync": Mutant(
         "before its payload is fsynced",
         [
             Edit(
-                "commit.payload_files:PayloadFiles.write_payload", "os.fsync(file.fileno())", "pass"
+                "commit.persistence.payload_files:PayloadFiles.write_payload",
+                "os.fsync(file.fileno())",
+                "pass",
             )
         ],
     ),
@@ -108,7 +112,7 @@ MUTANTS = {
         "before its payload is fsynced",
         [
             Edit(
-                "commit.payload_files:PayloadFiles.write_payload",
+                "commit.persistence.payload_files:PayloadFiles.write_payload",
                 "sync_path(self.directory)",
                 "pass",
             )
@@ -117,8 +121,12 @@ MUTANTS = {
     "trust_unsynced_chain_after_restart": Mutant(
         "before both servers fsynced it",
         [
-            Edit("commit.database:ChainDatabase.load_chain", "sync_path(path)", "pass"),
-            Edit("commit.database:ChainDatabase._prepare_connection", "= FULL", "= NORMAL"),
+            Edit("commit.persistence.database:ChainDatabase.load_chain", "sync_path(path)", "pass"),
+            Edit(
+                "commit.persistence.database:ChainDatabase._prepare_connection",
+                "= FULL",
+                "= NORMAL",
+            ),
         ],
         {"fault_names": ["interrupt_commit"]},
     ),
@@ -126,7 +134,7 @@ MUTANTS = {
         "before its payload is fsynced",
         [
             Edit(
-                "commit.synchronization:Synchronization._fetch_payloads",
+                "commit.replication.synchronization:Synchronization._fetch_payloads",
                 "host, store =",
                 "return; _ =",
             )
@@ -200,14 +208,20 @@ MUTANTS = {
     ),
     "omit_the_last_silos_own_term": Mutant(
         "P2",
-        [Edit("silo.released_sums:MaskedSum._complete_parts", "part, terms)", "part, terms[:1])")],
+        [
+            Edit(
+                "silo.sums.released_sums:MaskedSum._complete_parts",
+                "part, terms)",
+                "part, terms[:1])",
+            )
+        ],
         _FINAL_PLANS,
     ),
     "send_a_term_that_overflows": Mutant(
         "differs from the reference's",
         [
             Edit(
-                "silo.narrow_terms:NarrowTermCheck.admit_term",
+                "silo.sums.narrow_terms:NarrowTermCheck.admit_term",
                 "if encoding.",
                 "if encoding or encoding.",
             )
@@ -228,7 +242,7 @@ MUTANTS = {
                 "True",
             ),
             Edit(
-                "silo.narrow_terms:NarrowTermCheck.admit_term",
+                "silo.sums.narrow_terms:NarrowTermCheck.admit_term",
                 "if self._has_overflowed",
                 "if False",
             ),
@@ -393,13 +407,23 @@ MUTANTS = {
     ),
     "propose_another_plan_than_the_final_one": Mutant(
         "two different sums",
-        [Edit("coordinator.planner:StragglerPolicy._plan_step", "final_counts is not None", "0")],
+        [
+            Edit(
+                "coordinator.planning.planner:StragglerPolicy._plan_step",
+                "final_counts is not None",
+                "0",
+            )
+        ],
         run_script=functools.partial(deferral_schedules.lose_final_attempt, ["helper"]),
     ),
     "keep_the_term_of_another_row_count": Mutant(
         "differs from the reference's",
         [
-            Edit("coordinator.top_up:TopUpBase.choose_kept_silos", "] == self.", "] >= self."),
+            Edit(
+                "coordinator.planning.top_up:TopUpBase.choose_kept_silos",
+                "] == self.",
+                "] >= self.",
+            ),
             Edit("worker.process:Worker._start_attempt", "can_keep_terms(spec, base.spec)", "True"),
         ],
         run_script=deferral_schedules.top_up_after_pauses,
@@ -411,7 +435,7 @@ MUTANTS = {
     ),
     "skip_storage_key_check": Mutant(
         "wrong storage key",
-        [Edit("commit.store:Store.check_ownership", "header = entry.header", "return")],
+        [Edit("commit.persistence.store:Store.check_ownership", "header = entry.header", "return")],
         {"fault_names": ["use_wrong_key"]},
     ),
     **{

@@ -10,10 +10,10 @@ import msgspec
 import numpy as np
 
 from duotrain.net import frames
-from duotrain.net.access_link import AccessLink, LinkRates
-from duotrain.net.bulk_queue import BulkChannel, BulkQueue
 from duotrain.net.errors import ConnectionClosed, PeerRefused
-from duotrain.training.topology import is_remote
+from duotrain.net.uplink.access_link import AccessLink, LinkRates
+from duotrain.net.uplink.bulk_queue import BulkChannel, BulkQueue
+from duotrain.training.placement.topology import is_remote
 from simulation.process import Process, Scheduler, get_current_process
 
 TIMEOUT_TICK_COUNT = 4

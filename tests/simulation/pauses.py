@@ -14,15 +14,15 @@ import msgspec
 import numpy as np
 import tomli_w
 
-from cluster_harness import SMALL_JOB
-from duotrain.concurrency import run_first
 from duotrain.config.job_file import parse_job
-from duotrain.coordinator.planner import StragglerPolicy
+from duotrain.coordinator.planning.planner import StragglerPolicy
 from duotrain.net.liveness import SILO_PING_LIMITS
 from duotrain.protocol import messages
-from duotrain.training.run_layout import RunLayout
+from duotrain.system.concurrency import run_first
+from duotrain.training.placement.run_layout import RunLayout
 from duotrain.training.schedule import ChainHead
 from simulation.runtime import SimulatedLoop
+from support.cluster_harness import SMALL_JOB
 
 STALL_SECONDS = SILO_PING_LIMITS.idle_seconds + SILO_PING_LIMITS.timeout_seconds
 NAMES = [f"bank-{index}" for index in range(6)]

@@ -12,10 +12,10 @@ from random import Random
 
 import tomli_w
 
-from cluster_harness import create_table, write_silos
 from duotrain.config.consortium import Address, Consortium, Server, Silo
 from duotrain.config.job import Job
 from duotrain.config.job_file import parse_job
+from support.cluster_harness import create_table, write_silos
 
 TABLE_SIZES = (60, 30, 15)
 SPARSE_TABLE_SIZES = [(60, 30, 4), (14, 6, 3)]

@@ -8,7 +8,7 @@ from collections import Counter
 from pathlib import Path
 from typing import NamedTuple
 
-from duotrain.commit.payload_store import MAX_STAGED_PAYLOAD_COUNT
+from duotrain.commit.persistence.payload_store import MAX_STAGED_PAYLOAD_COUNT
 from duotrain.runtime.options import DEFAULT_LINGER_SECONDS
 from simulation.faults import FaultInjector
 from simulation.scenario import get_root_directory

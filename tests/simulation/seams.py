@@ -10,40 +10,40 @@ import threading
 import time
 from unittest import mock
 
-from deployment_branches import list_branch_wrappers
-from duotrain import concurrency, internal_errors
 from duotrain.commit.fingerprints import FingerprintLog
 from duotrain.commit.silo_head import SiloHeadStore
 from duotrain.coordinator.load_balancer import WorkerBalancer
-from duotrain.coordinator.record_stream import SiloLink
-from duotrain.silo.released_sums import MaskedSum
-from duotrain.training import silo_data
+from duotrain.coordinator.silos.record_stream import SiloLink
+from duotrain.silo.sums.released_sums import MaskedSum
+from duotrain.system import concurrency, internal_errors
+from duotrain.training.silo_rows import silo_data
 from duotrain.training.silo_state import SiloState
-from fault_injection.hooks import wrap_function
-from key_use import list_key_wrappers
 from simulation.disk import list_disk_substitutes
 from simulation.process import get_current_process, leave_process
 from simulation.scenario import get_root_directory
+from support.deployment_branches import list_branch_wrappers
+from support.fault_injection.hooks import wrap_function
+from support.key_use import list_key_wrappers
 
 EARLY_SUM_EVENT = "sum unmasked before its commit"
 
 SCALED_CONSTANTS = {
-    "duotrain.training.topology.CHUNK_ROW_COUNT": 4,
+    "duotrain.training.placement.topology.CHUNK_ROW_COUNT": 4,
     "duotrain.training.row_memory.SLOW_CHUNK_ROW_COUNT": 3,
-    "duotrain.silo.sum_window.BURST_SECONDS": 0,
+    "duotrain.silo.sums.sum_window.BURST_SECONDS": 0,
     "duotrain.worker.round_trips.PROBE_INTERVAL_SECONDS": 0.2,
-    "duotrain.commit.synchronization.RECORD_BATCH_SIZE_BYTES": 1000,
-    "duotrain.commit.synchronization.PAYLOAD_WINDOW_COUNT": 3,
-    "duotrain.commit.backfill.BATCH_RECORD_COUNT": 2,
-    "duotrain.commit.backfill.BATCH_INTERVAL_SECONDS": 0.2,
-    "duotrain.silo.snapshots.MIN_STATE_BYTES": 0,
-    "duotrain.silo.snapshots.MIN_INTERVAL_SECONDS": 0.1,
+    "duotrain.commit.replication.synchronization.RECORD_BATCH_SIZE_BYTES": 1000,
+    "duotrain.commit.replication.synchronization.PAYLOAD_WINDOW_COUNT": 3,
+    "duotrain.commit.replication.backfill.BATCH_RECORD_COUNT": 2,
+    "duotrain.commit.replication.backfill.BATCH_INTERVAL_SECONDS": 0.2,
+    "duotrain.silo.state_files.snapshots.MIN_STATE_BYTES": 0,
+    "duotrain.silo.state_files.snapshots.MIN_INTERVAL_SECONDS": 0.1,
 }
 """Thresholds that a tiny model and a short chain would never reach."""
 
 SMALL_LIMITS = {
-    "duotrain.training.topology.ROUTE_ROW_COUNT": 2,
-    "duotrain.training.topology.CHUNK_ROW_COUNT": 2,
+    "duotrain.training.placement.topology.ROUTE_ROW_COUNT": 2,
+    "duotrain.training.placement.topology.CHUNK_ROW_COUNT": 2,
     "duotrain.training.model.MIN_SHARD_SIZE": 2,
     "duotrain.training.model.MIN_ADAM_SHARD_SIZE": 4,
     "duotrain.training.model.MAX_SHARD_SIZE": 4,
@@ -166,7 +166,7 @@ def install_seams(world):
     ]
     constants = SCALED_CONSTANTS | (SMALL_LIMITS if world.scenario.has_small_limits else {})
     if world.scenario.has_collector_groups:
-        constants["duotrain.training.topology.MAX_UNGROUPED_SILO_COUNT"] = 1
+        constants["duotrain.training.placement.topology.MAX_UNGROUPED_SILO_COUNT"] = 1
     with contextlib.ExitStack() as stack:
         for target, value in constants.items():
             stack.enter_context(mock.patch(target, value))

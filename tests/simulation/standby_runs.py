@@ -5,7 +5,7 @@ import itertools
 import math
 from unittest import mock
 
-from duotrain.coordinator.failover import Failover
+from duotrain.coordinator.standby.failover import Failover
 from simulation import scripted
 from simulation.process import get_current_process
 from simulation.scenario import SERVER_NAMES

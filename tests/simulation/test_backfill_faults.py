@@ -4,7 +4,7 @@ import traceback
 
 import pytest
 
-from duotrain.commit import backfill
+from duotrain.commit.replication import backfill
 from simulation.disk_image import DiskImage
 from simulation.schedule import run_schedule
 from simulation.scripted import start_run

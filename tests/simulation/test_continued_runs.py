@@ -20,10 +20,10 @@ from duotrain.model_file import (
     save_model,
 )
 from duotrain.nn.optimizers.server import WEIGHT_ROW_COUNT
-from duotrain.reference import run_reference
-from duotrain.training import continuation
+from duotrain.reference.fixed_point import run_reference
+from duotrain.training.continued_runs import continuation
+from duotrain.training.continued_runs.sealed_state import NO_SEAL, Seal, seal_slots
 from duotrain.training.model import SplitModel
-from duotrain.training.sealed_state import NO_SEAL, Seal, seal_slots
 from simulation import schedule, standby_runs
 from simulation.scenario import SERVER_NAMES, SILO_NAMES, Scenario, get_data_directory
 from simulation.scripted import start_run

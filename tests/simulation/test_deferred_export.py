@@ -2,7 +2,7 @@
 
 import pytest
 
-from duotrain.coordinator.planner import StragglerPolicy
+from duotrain.coordinator.planning.planner import StragglerPolicy
 from simulation.scripted import start_run
 
 

@@ -5,7 +5,7 @@ import math
 
 import pytest
 
-from duotrain.coordinator.failure_detector import SERVER_RETURN_GRACE_SECONDS
+from duotrain.coordinator.silos.failure_detector import SERVER_RETURN_GRACE_SECONDS
 from duotrain.silo import process as silo_process
 from simulation.network import Network, SimulatedConnection
 from simulation.process import Process, get_current_process

@@ -4,7 +4,7 @@ import asyncio
 
 from duotrain.runtime.options import DEFAULT_REJOIN_TIMEOUT_SECONDS
 from duotrain.silo import final_metrics
-from duotrain.training import silo_data
+from duotrain.training.silo_rows import silo_data
 from simulation.scripted import start_run
 
 CHUNK_COUNT = 2 * int(DEFAULT_REJOIN_TIMEOUT_SECONDS)

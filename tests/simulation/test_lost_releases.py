@@ -6,11 +6,11 @@ from msgspec.structs import replace
 from duotrain.errors import ConfigError, HaltError
 from duotrain.protocol import release_policy
 from duotrain.runtime.options import NodeOptions
-from mutation import Edit, apply_edits
 from simulation import world as world_module
 from simulation.disk_image import DiskImage
 from simulation.scripted import ViolationError, start_run
 from simulation.test_rewinds import settle_commits
+from support.mutation import Edit, apply_edits
 
 STEP_COUNT = 12
 

@@ -9,7 +9,6 @@ from random import Random
 import pytest
 
 from duotrain.protocol import data_messages
-from mutation import Edit
 from simulation.mutants import Mutant, apply_mutant
 from simulation.network import Network
 from simulation.scripted import ViolationError, start_run
@@ -20,6 +19,7 @@ from simulation.test_failover import (
     remove_delay_outliers,  # noqa: F401
 )
 from simulation.test_server_faults import block_link
+from support.mutation import Edit
 
 MAX_GAP_SECONDS = 1.5
 PARTITION_SECONDS = 1.8
@@ -194,7 +194,7 @@ def test_one_returning_worker_ends_the_wait_for_its_server():
         run.advance_by(1, MAX_GAP_SECONDS)
 
 
-_MEMBERSHIP = "coordinator.membership:Membership"
+_MEMBERSHIP = "coordinator.planning.membership:Membership"
 MUTANT_EDITS = {
     "plan_with_every_worker": Edit(f"{_MEMBERSHIP}.choose_weights", "w in self.members", "True"),
     "never_add_a_worker": Edit(f"{_MEMBERSHIP}._add_members", "members.add(worker)", "pass"),

@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from duotrain.coordinator import planner, progress_watchdog
+from duotrain.coordinator.planning import planner, progress_watchdog
 from duotrain.silo.executor.attempt import ExecutorAttempt
 from simulation.scripted import start_run
 from simulation.test_failover import (  # noqa: F401

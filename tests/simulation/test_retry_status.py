@@ -5,7 +5,7 @@ import math
 
 import pytest
 
-from duotrain.coordinator import planner
+from duotrain.coordinator.planning import planner
 from duotrain.monitoring.metrics_server import MAX_HEALTHY_WAIT_SECONDS, is_healthy
 from duotrain.protocol.messages import Failure
 from duotrain.silo.attempt import SiloAttempt

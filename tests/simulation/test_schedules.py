@@ -7,8 +7,8 @@ from pathlib import Path
 
 import pytest
 
-from deployment_branches import BRANCHES
 from simulation.schedule import run_schedule
+from support.deployment_branches import BRANCHES
 
 BATCH_COUNT = 20
 BATCH_SCHEDULE_COUNT = 50
@@ -120,7 +120,7 @@ def test_a_seed_determines_the_whole_trace():
     ("target", "limit"),
     [
         ("duotrain.worker.links.MAX_SUM_BACKLOG_BYTES", 0),
-        ("duotrain.silo.released_sums.MAX_SUM_COUNT", 1),
+        ("duotrain.silo.sums.released_sums.MAX_SUM_COUNT", 1),
     ],
 )
 def test_clip_factor_dealer_gets_its_sum_beyond_each_queue_limit(monkeypatch, target, limit):

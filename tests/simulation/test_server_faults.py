@@ -1,4 +1,6 @@
-"""The server faults of tests/cluster/test_stragglers.py, with the default timeout for an answer."""
+"""The server faults of tests/cluster/slow_banks/test_stragglers.py, with the default timeout for an
+answer.
+"""
 
 import pytest
 
@@ -88,7 +90,7 @@ def test_server_pause_during_a_probe_names_no_bank(monkeypatch, name):
 
 
 def test_training_resumes_once_a_partition_between_the_only_workers_ends():
-    """tests/net/test_retransmission.py covers the delay that TCP adds."""
+    """tests/unit/net/test_retransmission.py covers the delay that TCP adds."""
     with start_run(has_small_limits=True) as run:
         run.advance_by(5)
         block_link(run, *WORKERS, 4.1)

@@ -4,7 +4,7 @@ import resource
 
 import pytest
 
-from duotrain.coordinator.silo_registry import SiloRegistry
+from duotrain.coordinator.silos.silo_registry import SiloRegistry
 from duotrain.runtime.open_files import BASE_FILE_COUNT
 from simulation.scripted import start_run
 from simulation.test_failover import remove_delay_outliers  # noqa: F401

@@ -20,7 +20,7 @@ def has_sent_step(world, step):
 def test_head_of_a_step_becomes_durable(tmp_path, monkeypatch):
     fields = {"checkpoint_interval": 7, "validation_interval": None, "export_interval": None}
     world = World(0, tmp_path.resolve(), False, fields | {"step_count": 7})
-    monkeypatch.setattr("duotrain.silo.snapshots.MAX_INTERVAL_SECONDS", 0)
+    monkeypatch.setattr("duotrain.silo.state_files.snapshots.MAX_INTERVAL_SECONDS", 0)
     with install_seams(world), contextlib.closing(world):
         for node in world.get_nodes():
             world.start_node(node)

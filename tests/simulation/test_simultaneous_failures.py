@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from duotrain.concurrency import run_first
+from duotrain.system.concurrency import run_first
 from duotrain.training.schedule import ChainHead
 from simulation.pauses import NAMES, Pause, World
 

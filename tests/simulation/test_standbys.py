@@ -9,8 +9,7 @@ from duotrain.commit.record import compute_record_hash
 from duotrain.protocol.messages import FailedCheck, SiloHello
 from duotrain.protocol.standby_messages import CoordinatorRole, ReplicaHello
 from duotrain.runtime.failed_checks import FAILED_CHECK_FILE_NAME
-from duotrain.training.plan_history import PlanHistory
-from mutation import Edit, apply_edits
+from duotrain.training.placement.plan_history import PlanHistory
 from simulation.disk_image import DiskImage
 from simulation.faults import FaultInjector
 from simulation.scenario import SERVER_NAMES
@@ -18,6 +17,7 @@ from simulation.scripted import ViolationError
 from simulation.seams import EARLY_SUM_EVENT
 from simulation.standby_runs import NODE_FAULTS, start_run
 from simulation.stored_chain import read_chain
+from support.mutation import Edit, apply_edits
 
 MAX_GAP_SECONDS = 3.0
 STANDBY_NAMES = tuple(f"{name}.1" for name in SERVER_NAMES)
@@ -472,13 +472,13 @@ def test_random_faults_lose_no_step(seed):
     run_random_faults(seed)
 
 
-_TERMS, _VOTER = "coordinator.terms:TermMachine", "silo.election:Voter"
-_FOLLOWER = "coordinator.log_follower:LogFollower"
+_TERMS, _VOTER = "coordinator.standby.terms:TermMachine", "silo.election:Voter"
+_FOLLOWER = "coordinator.standby.log_follower:LogFollower"
 FENCING_MUTANTS = {
     "confirm before the standby has the record": (
         [
             Edit(
-                "coordinator.log_sender:LogSender.replicate_entry",
+                "coordinator.standby.log_sender:LogSender.replicate_entry",
                 "await self.",
                 "_ = lambda: self.",
             )
@@ -519,7 +519,7 @@ FENCING_MUTANTS = {
         "without a confirmed record",
     ),
     "the shorter chain becomes active": (
-        [Edit("coordinator.terms:outranks_replica", "state.record_count, ", "")],
+        [Edit("coordinator.standby.terms:outranks_replica", "state.record_count, ", "")],
         test_longer_chain_wins_when_a_restored_replica_0_meets_its_standby,
         "without a confirmed record",
     ),

@@ -10,8 +10,8 @@ from msgspec.structs import replace
 
 from duotrain.config.run_rules import RunRules
 from duotrain.coordinator.attempt import CoordinatorAttempt
-from duotrain.coordinator.planner import StragglerPolicy
-from duotrain.coordinator.progress_watchdog import MIN_ATTEMPT_TIMEOUT_SECONDS
+from duotrain.coordinator.planning.planner import StragglerPolicy
+from duotrain.coordinator.planning.progress_watchdog import MIN_ATTEMPT_TIMEOUT_SECONDS
 from duotrain.coordinator.range_checks import RangeChecks
 from duotrain.errors import RangeError
 from duotrain.protocol import release_policy
@@ -20,7 +20,7 @@ from duotrain.silo.attempt import SiloAttempt
 from duotrain.silo.executor.attempt import ExecutorAttempt
 from duotrain.silo.release_reader import ReleaseReader
 from duotrain.silo.streamed_attempt import StreamedAttempt
-from duotrain.silo.term_sharing import TermSharing
+from duotrain.silo.sums.term_sharing import TermSharing
 from duotrain.training import passes, row_memory
 from duotrain.worker.attempt_queue import MAX_RUNNING_STEP_COUNT
 from duotrain.worker.process import Worker

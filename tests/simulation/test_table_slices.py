@@ -9,9 +9,9 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from duotrain.commit.errors import DiskFullError
 from duotrain.config.job import CategoricalSpec
-from duotrain.coordinator.record_stream import SiloLink
+from duotrain.coordinator.silos.record_stream import SiloLink
+from duotrain.errors import DiskFullError
 from duotrain.training import sparse_tables, table_slices
 from duotrain.training.model import SplitModel
 from duotrain.training.silo_state import SiloState

@@ -16,7 +16,7 @@ from duotrain.config.run_table import RunTable
 from duotrain.coordinator.process import run_coordinator
 from duotrain.errors import HaltError, StorageError
 from duotrain.monitoring.monitor import Monitor
-from duotrain.net.identity import Identity
+from duotrain.net.identities.identity import Identity
 from duotrain.protocol import messages
 from duotrain.runtime.options import NodeOptions
 from duotrain.silo.process import run_silo

@@ -123,7 +123,7 @@ def check_warm_start(job: "Job") -> None:
 
 def _check_limits(job: "Job", policy: Policy) -> None:
     """Call before any use of the job that could import a module or open a file."""
-    from duotrain.nn.module_fingerprint import list_factories
+    from duotrain.nn.pytorch.module_fingerprint import list_factories
 
     check_warm_start(job)
     for factory in list_factories(job):

@@ -12,8 +12,8 @@ from pathlib import Path
 import msgspec
 
 from duotrain.agent.statements import SignedStatement
-from duotrain.atomic_file import PRIVATE_MODE, sync_path
 from duotrain.errors import StorageError
+from duotrain.storage.atomic_file import PRIVATE_MODE, sync_path
 
 AUDIT_LOG_FILE_NAME = "audit.jsonl"
 

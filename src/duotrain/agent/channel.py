@@ -15,7 +15,7 @@ import msgspec
 from duotrain.agent.settings import Member
 from duotrain.agent.statements import MAX_SUBMISSION_BYTES, SignedStatement, sanitize_text
 from duotrain.net.errors import ConnectionClosed, PeerRefused
-from duotrain.net.routing import Router
+from duotrain.net.proxies.routing import Router
 
 TIMEOUT_SECONDS = 30.0
 """For a handshake, and for each message. Peers send an empty `Batch` while they are idle."""

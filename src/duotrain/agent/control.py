@@ -13,8 +13,8 @@ import msgspec
 
 from duotrain.agent.approver import Decision
 from duotrain.agent.listener import serve_connections
-from duotrain.atomic_file import PRIVATE_MODE
 from duotrain.errors import ConfigError, DuotrainError
+from duotrain.storage.atomic_file import PRIVATE_MODE
 
 SOCKET_FILE_NAME = "agent.socket"
 CONNECT_TIMEOUT_SECONDS = 10.0

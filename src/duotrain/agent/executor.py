@@ -28,8 +28,8 @@ from duotrain.agent.settings import Settings
 from duotrain.agent.slots import STANDBY
 from duotrain.agent.statements import Outcome, sanitize_text
 from duotrain.agent.store import StatementStore
-from duotrain.atomic_file import PRIVATE_DIRECTORY_MODE, create_directory
 from duotrain.errors import DuotrainError
+from duotrain.storage.atomic_file import PRIVATE_DIRECTORY_MODE, create_directory
 
 FINISH_TIMEOUT_SECONDS = 20.0
 """How long a runner may outlast its finished run, and a run its finished runner. After that, the

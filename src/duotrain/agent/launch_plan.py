@@ -14,9 +14,9 @@ from duotrain.agent.slots import (
     get_slot_address,
     get_slot_server,
 )
-from duotrain.atomic_file import PRIVATE_DIRECTORY_MODE, create_directory, open_replacement
 from duotrain.config.consortium import Address, Consortium, Server, write_consortium
-from duotrain.resources import read_memory_limits
+from duotrain.storage.atomic_file import PRIVATE_DIRECTORY_MODE, create_directory, open_replacement
+from duotrain.system.resources import read_memory_limits
 from duotrain.verification.result import VERIFY_OPTION, get_verification_directory, remove_result
 
 CACHE_DIRECTORY_NAME = "cache"

@@ -14,12 +14,12 @@ from duotrain.agent.runner import PYTHON_COMMAND
 from duotrain.agent.slots import SLOT_PORT_STRIDE, get_slot_address
 from duotrain.commit.record import SERVER_NAMES
 from duotrain.config.consortium import Address, Consortium, Server, Silo, write_consortium
-from duotrain.data.files import find_silo_files, find_validation_file
+from duotrain.data.sources.files import find_silo_files, find_validation_file
 from duotrain.errors import ConfigError
 from duotrain.launcher.ports import LOOPBACK_HOST, reserve_port
 from duotrain.launcher.run_directory import RunDirectory
 from duotrain.launcher.supervisor import Node
-from duotrain.net.identity import generate_identity, has_identity, load_identity
+from duotrain.net.identities.identity import generate_identity, has_identity, load_identity
 
 DATASET_NAME = "local"
 _PORT_RANGE = range(10_000, 28_000)

@@ -26,10 +26,10 @@ from duotrain.agent.listener import serve_connections
 from duotrain.agent.settings import Settings
 from duotrain.agent.statements import InvalidStatementError, verify_statement
 from duotrain.agent.store import StatementStore
-from duotrain.concurrency import run_first
 from duotrain.config.consortium import Address
 from duotrain.net.errors import NetworkError, PeerRefused
 from duotrain.net.sockets import bind_socket
+from duotrain.system.concurrency import run_first
 
 RECONNECT_DELAY_SECONDS = 0.5
 HEARTBEAT_INTERVAL_SECONDS = 5.0

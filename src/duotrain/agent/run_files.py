@@ -12,7 +12,7 @@ from typing import Literal, TypeVar
 
 import msgspec
 
-from duotrain.atomic_file import PRIVATE_MODE, open_replacement
+from duotrain.storage.atomic_file import PRIVATE_MODE, open_replacement
 
 RUNS_DIRECTORY_NAME = "runs"
 

@@ -11,7 +11,6 @@ from pathlib import Path
 import psutil
 
 from duotrain.agent.run_files import Launch, RunFiles, RunnerResult, write_json_file
-from duotrain.atomic_file import is_open_file
 from duotrain.launcher.supervisor import (
     MAX_CRASHES_WITHOUT_COMMIT,
     Node,
@@ -19,6 +18,7 @@ from duotrain.launcher.supervisor import (
     Supervisor,
 )
 from duotrain.monitoring.status_files import read_node_status
+from duotrain.storage.atomic_file import is_open_file
 
 POLL_INTERVAL_SECONDS = 0.1
 FAILURE_DELAY_SECONDS = 1.0

@@ -23,11 +23,11 @@ from duotrain.agent.run_list import (
 from duotrain.agent.runs import get_slot_holders, plan_assignments
 from duotrain.agent.settings import AgentOptions, Settings
 from duotrain.agent.store import StatementStore
-from duotrain.atomic_file import PRIVATE_DIRECTORY_MODE, PRIVATE_MODE, create_directory
 from duotrain.errors import ConfigError, DuotrainError, StorageError
-from duotrain.file_locks import check_lock_support
-from duotrain.internal_errors import get_first_error
 from duotrain.monitoring.status_files import write_atomically
+from duotrain.storage.atomic_file import PRIVATE_DIRECTORY_MODE, PRIVATE_MODE, create_directory
+from duotrain.storage.file_locks import check_lock_support
+from duotrain.system.internal_errors import get_first_error
 
 POLL_INTERVAL_SECONDS = 0.2
 LOCK_TIMEOUT_SECONDS = 2.0

@@ -17,8 +17,8 @@ from duotrain.config.consortium import (
     load_consortium,
 )
 from duotrain.errors import ConfigError
-from duotrain.net.identity import load_identity
-from duotrain.net.pinned_certificates import select_credential
+from duotrain.net.identities.identity import load_identity
+from duotrain.net.identities.pinned_certificates import select_credential
 
 
 @dataclass(frozen=True)

@@ -11,8 +11,8 @@ from msgspec import Meta, field
 
 from duotrain.config.run_table import MAX_RELEASE_STEP, MAX_REWIND_COUNT
 from duotrain.errors import DuotrainError
-from duotrain.net.identity import Credential
-from duotrain.net.signatures import compute_fingerprint, sign_message, verify_signature
+from duotrain.net.identities.identity import Credential
+from duotrain.net.identities.signatures import compute_fingerprint, sign_message, verify_signature
 
 MAX_SUBMISSION_BYTES = 2**18
 MAX_STATEMENT_BYTES = 2**13

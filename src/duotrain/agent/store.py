@@ -21,7 +21,7 @@ from duotrain.agent.statements import (
     sign_statement,
     verify_statement,
 )
-from duotrain.net.signatures import compute_fingerprint
+from duotrain.net.identities.signatures import compute_fingerprint
 
 MAX_PROPOSALS_PER_HOUR = 256
 MAX_STATEMENTS_PER_PARTY = 100_000

@@ -17,7 +17,7 @@ from duotrain.agent.parameters import read_parameters, set_parameter
 from duotrain.config.job_file import parse_job
 from duotrain.config.job_parser import read_job_text
 from duotrain.errors import ConfigError
-from duotrain.nn.module_fingerprint import list_factories
+from duotrain.nn.pytorch.module_fingerprint import list_factories
 from duotrain.protocol.release_policy import requires_consent
 from duotrain.training.model import SplitModel
 

@@ -1,1 +1,1 @@
-"""Extends `commit`'s audit of the logs to signatures, the released model and its verification."""
+"""The nodes' evidence, and the audit of their logs, the released model and its verification."""

@@ -7,12 +7,12 @@ from pathlib import Path
 
 import msgspec
 
-from duotrain.commit.files import translate_os_errors
 from duotrain.config.job_file import get_job_hash
 from duotrain.errors import ConfigError, DuotrainError
 from duotrain.inference.export import encode_onnx_model
 from duotrain.model_file import MODEL_FILE_NAME, Model, compute_model_digest, read_model
-from duotrain.silo.release_store import read_export_hash, read_verified_result
+from duotrain.silo.state_files.release_store import read_export_hash, read_verified_result
+from duotrain.storage.state_directory import translate_os_errors
 
 SHORT_HASH_LENGTH = 16
 

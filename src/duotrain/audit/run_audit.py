@@ -8,6 +8,8 @@ from typing import NamedTuple
 
 import msgspec
 
+from duotrain.audit.evidence import Finding, NodeEvidence
+from duotrain.audit.log_audit import AuditResult, audit_evidence
 from duotrain.audit.model_summary import (
     SHORT_HASH_LENGTH,
     ModelReader,
@@ -18,8 +20,6 @@ from duotrain.audit.model_summary import (
 from duotrain.audit.signing import AuditedNode, Source, authenticate_node, find_party
 from duotrain.audit.statement import find_party_files, load_statement
 from duotrain.audit.verification_check import BankState, check_verification
-from duotrain.commit.audit import AuditResult, audit_evidence
-from duotrain.commit.evidence import Finding, NodeEvidence
 from duotrain.commit.record import decode_record
 from duotrain.config.consortium import Consortium, Role, load_consortium
 from duotrain.config.run_table import RunTable

@@ -8,6 +8,8 @@ from typing import Literal, NamedTuple
 
 import msgspec
 
+from duotrain.audit.evidence import NodeEvidence, collect_evidence
+from duotrain.audit.evidence_file import compute_node_hash, encode_evidence
 from duotrain.audit.model_summary import ModelReader
 from duotrain.audit.statement import (
     ConsortiumSummary,
@@ -17,13 +19,11 @@ from duotrain.audit.statement import (
     find_party_files,
     summarize_consortium,
 )
-from duotrain.commit.evidence import NodeEvidence, collect_evidence
-from duotrain.commit.evidence_file import compute_node_hash, encode_evidence
 from duotrain.config.consortium import Consortium, Role
 from duotrain.errors import ConfigError
-from duotrain.net.identity import Identity, load_identity
-from duotrain.net.signatures import sign_message, verify_signature
-from duotrain.output_file import replace_file
+from duotrain.net.identities.identity import Identity, load_identity
+from duotrain.net.identities.signatures import sign_message, verify_signature
+from duotrain.storage.output_file import replace_file
 
 SIGNATURE_PURPOSE = "evidence 4"
 

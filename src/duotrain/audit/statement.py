@@ -7,8 +7,8 @@ from typing import NamedTuple
 
 import msgspec
 
+from duotrain.audit.evidence import NodeEvidence
 from duotrain.audit.model_summary import ModelReader, ModelSummary
-from duotrain.commit.evidence import NodeEvidence
 from duotrain.config.consortium import load_consortium
 from duotrain.errors import ConfigError
 from duotrain.launcher.run_directory import RunDirectory

@@ -2,9 +2,10 @@
 
 from pathlib import Path
 
+from duotrain.audit.log_audit import AuditResult
 from duotrain.audit.run_audit import RunAudit
 from duotrain.audit.signing import Source
-from duotrain.inspection.formatting import describe_audit_evidence, format_names
+from duotrain.inspection.formatting import format_names
 
 SOURCE_LABELS: dict[Source | None, str] = {
     "directory": "State directory",
@@ -52,3 +53,18 @@ def list_summary_lines(audit: RunAudit, model_path: Path | None) -> list[str]:
     lines += ["Audit passed."] * audit.is_passing
     # Another party wrote the names and reasons, which must not forge a line or move the cursor.
     return ["".join(x if x.isprintable() else " " for x in line) for line in lines]
+
+
+def describe_audit_evidence(result: AuditResult) -> str:
+    """Return what an audit has checked, and what it could not."""
+    text = (
+        f"Checked {result.chain_count} server log(s) with {result.record_count:,} records up to "
+        f"step {result.committed_step:,}, {result.payload_count:,} payloads, "
+        f"{result.silo_head_count:,} silo head(s) and {result.fingerprint_count:,} seed "
+        "fingerprints."
+    )
+    if result.newer_head_count:
+        text += f" {result.newer_head_count:,} newer silo head(s) need later evidence of a server."
+    if result.chain_count < 2:
+        text += " The servers were not compared: that needs the evidence of both."
+    return text

@@ -7,8 +7,8 @@ finding, and so is a bank without a result once another has one.
 from collections.abc import Sequence
 from typing import Literal, NamedTuple
 
+from duotrain.audit.evidence import Finding
 from duotrain.audit.signing import AuditedNode, find_party
-from duotrain.commit.evidence import Finding
 from duotrain.config.consortium import Consortium
 from duotrain.inspection.formatting import format_names
 from duotrain.verification.result import SignedResult

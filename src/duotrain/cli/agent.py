@@ -19,7 +19,7 @@ from duotrain.cli.parameters import (
     RunDirectoryOption,
 )
 from duotrain.config.consortium import MAX_REPLICA_COUNT
-from duotrain.resources import disable_core_dumps
+from duotrain.system.resources import disable_core_dumps
 
 POLL_INTERVAL_SECONDS = 0.1
 

@@ -6,9 +6,9 @@ from pathlib import Path
 
 from duotrain.launcher.run_directory import get_replica_name
 from duotrain.monitoring.status_files import read_json_lines
-from duotrain.silo.validation_log import VALIDATION_FILE_NAME
+from duotrain.silo.state_files.validation_log import VALIDATION_FILE_NAME
 from duotrain.training.released_scores import format_margin_warning
-from duotrain.training.silo_profile import read_silo_profile
+from duotrain.training.silo_rows.silo_profile import read_silo_profile
 
 MAX_PRINTED_WARNING_COUNT = 20
 

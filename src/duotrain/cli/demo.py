@@ -9,8 +9,8 @@ from typer import Argument, Option
 
 from duotrain.cli.display import create_console, create_table
 from duotrain.cli.training import run_launcher, verify_run
-from duotrain.data.synthetic import divide_rows, write_synthetic
-from duotrain.data.synthetic_profiles import PROFILES
+from duotrain.data.synthetic.generator import divide_rows, write_synthetic
+from duotrain.data.synthetic.profiles import PROFILES
 from duotrain.inspection.formatting import format_metric
 from duotrain.launcher.local import LocalOptions
 

@@ -13,19 +13,19 @@ import typer
 
 from duotrain.cli.standard_streams import discard_unwritable_errors, open_missing_streams
 from duotrain.errors import DuotrainError
-from duotrain.exit_status import (
+from duotrain.system.exit_status import (
     ERROR_PREFIX,
     EXIT_FINAL_FAILURE,
     EXIT_INTERNAL_ERROR,
     EXIT_TRANSIENT_FAILURE,
     is_transient_error,
 )
-from duotrain.internal_errors import (
+from duotrain.system.internal_errors import (
     describe_internal_error,
     describe_resource_error,
     get_first_error,
 )
-from duotrain.queued_streams import install_queued_streams
+from duotrain.system.queued_streams import install_queued_streams
 
 _ONE_MACHINE = "On one machine"
 _ONBOARDING = "Setting up a consortium"
@@ -41,10 +41,10 @@ COMMANDS = {
     "reference": ("training", "train_centrally", _ONE_MACHINE),
     "batches": ("training", "print_batches", _ONE_MACHINE),
     "verify": ("training", "verify_run", _ONE_MACHINE),
-    "keygen": ("onboarding", "generate_keys", _ONBOARDING),
-    "consortium": ("onboarding", "assemble_consortium", _ONBOARDING),
-    "proxy-config": ("onboarding", "print_proxy_config", _ONBOARDING),
-    "hash": ("onboarding", "print_job_hash", _ONBOARDING),
+    "keygen": ("consortium", "generate_keys", _ONBOARDING),
+    "consortium": ("consortium", "assemble_consortium", _ONBOARDING),
+    "proxy-config": ("consortium", "print_proxy_config", _ONBOARDING),
+    "hash": ("consortium", "print_job_hash", _ONBOARDING),
     "check": ("check", "check_party", _ONBOARDING),
     "agent": ("agent", "start_agent", _AGENTS),
     "local-agents": ("agent", "start_local_agents", _AGENTS),

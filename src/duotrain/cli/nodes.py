@@ -25,16 +25,13 @@ from duotrain.cli.parameters import (
     StepsOption,
     ValidationOption,
 )
-from duotrain.concurrency import run_in_daemon_thread
 from duotrain.config.consortium import Address, Role, load_consortium, parse_address
 from duotrain.config.job import MseSpec
 from duotrain.config.job_file import load_job
 from duotrain.errors import ConfigError, DuotrainError
-from duotrain.internal_errors import get_first_error, install_error_handlers
 from duotrain.monitoring.monitor import Monitor
-from duotrain.net.identity import load_identity
+from duotrain.net.identities.identity import load_identity
 from duotrain.protocol.release_policy import check_plaintext, check_steps_option
-from duotrain.resources import disable_core_dumps
 from duotrain.ring.allocator import tune_allocator
 from duotrain.runtime.certificate_expiry import schedule_expiry_warnings
 from duotrain.runtime.memory import check_process_memory
@@ -48,6 +45,9 @@ from duotrain.runtime.options import (
 )
 from duotrain.runtime.state_owner import check_state_owner
 from duotrain.runtime.warm_up import compile_circuits
+from duotrain.system.concurrency import run_in_daemon_thread
+from duotrain.system.internal_errors import get_first_error, install_error_handlers
+from duotrain.system.resources import disable_core_dumps
 from duotrain.training.schedule import get_stop_step
 
 SERVER_ROLES: tuple[Role, Role] = ("orchestrator", "helper")
@@ -242,7 +242,7 @@ def start_silo(
 ) -> None:
     """Run a data owner's node. It only makes outbound connections."""
     from duotrain.commit.silo_head import SiloDisk
-    from duotrain.data.object_store import fetch_tables, is_s3_path
+    from duotrain.data.preparation.object_store import fetch_tables, is_s3_path
     from duotrain.silo.process import run_silo
 
     options = _load_options(job, consortium, identity, state_directory, None, metrics)
@@ -270,7 +270,7 @@ def start_silo(
         )
         refusal = None
         if is_mse:
-            from duotrain.target_trial import find_target_refusal
+            from duotrain.reference.target_trial import find_target_refusal
 
             refusal = await run_in_daemon_thread(
                 lambda: find_target_refusal(options.job, data_path, options.state_directory)
@@ -287,7 +287,7 @@ def _run_verification(
     process_count: int | None = None,
 ) -> None:
     """The node reads the training run's state directory, and writes to a subdirectory of it."""
-    from duotrain.data.object_store import fetch_tables
+    from duotrain.data.preparation.object_store import fetch_tables
     from duotrain.verification.bank import VerifyingBank
     from duotrain.verification.result import get_verification_directory
     from duotrain.verification.server import run_verifying_server

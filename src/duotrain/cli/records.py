@@ -7,11 +7,11 @@ from typing import Annotated
 
 from typer import Argument, Option
 
+from duotrain.audit.evidence import Finding, has_evidence
+from duotrain.audit.log_audit import read_evidence
 from duotrain.cli.display import print_json
 from duotrain.cli.models import FactoriesOption
 from duotrain.cli.parameters import JsonOption
-from duotrain.commit.audit import read_evidence
-from duotrain.commit.evidence import Finding, has_evidence
 from duotrain.errors import ConfigError, HaltError
 from duotrain.inspection.formatting import format_names
 from duotrain.inspection.step_log import iterate_steps

@@ -9,15 +9,15 @@ from typer import Argument, Option
 from duotrain.cli.ownership import preserve_ownership
 from duotrain.cli.parameters import DEFAULT_CONSORTIUM
 from duotrain.cli.records import select_directories
-from duotrain.commit.database import DATABASE_FILE_NAME, read_chain
 from duotrain.commit.errors import IncompleteChainError
-from duotrain.commit.files import LOCK_FILE_NAME
+from duotrain.commit.persistence.database import DATABASE_FILE_NAME, read_chain
 from duotrain.commit.record import EMPTY_CHAIN_HASH
 from duotrain.config.consortium import load_consortium, write_consortium
 from duotrain.config.run_table import check_record_hash
 from duotrain.errors import ConfigError
 from duotrain.launcher.run_directory import RunDirectory
 from duotrain.monitoring.status_files import read_node_status
+from duotrain.storage.state_directory import LOCK_FILE_NAME
 
 
 def approve_rewind(

@@ -30,7 +30,7 @@ from duotrain.inspection.step_log import read_table_sizes
 from duotrain.launcher.local import MAX_WORKER_COUNT, Launcher, LocalOptions
 from duotrain.model_file import MODEL_FILE_NAME, compute_model_digest, read_model
 from duotrain.monitoring.status_files import read_events
-from duotrain.queued_streams import drain_standard_error
+from duotrain.system.queued_streams import drain_standard_error
 from duotrain.verification.comparison import find_differing_columns
 
 

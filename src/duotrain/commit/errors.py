@@ -11,12 +11,6 @@ class SessionError(DuotrainError):
     is_transient = True
 
 
-class DiskFullError(StorageError):
-    """A write failed for lack of space. Nothing was lost, and the operation can be retried."""
-
-    is_transient = True
-
-
 class PrunedPayloadError(DuotrainError):
     """The payload is no longer retained. Replay from `Ledger.get_replay_records` instead."""
 

@@ -8,11 +8,11 @@ from pathlib import Path
 
 import numpy as np
 
-from duotrain.atomic_file import create_directory, sync_path
-from duotrain.commit.files import translate_os_errors
-from duotrain.concurrency import create_thread_pool
 from duotrain.ring.prg import Seed
 from duotrain.ring.types import Words
+from duotrain.storage.atomic_file import create_directory, sync_path
+from duotrain.storage.state_directory import translate_os_errors
+from duotrain.system.concurrency import create_thread_pool
 
 FINGERPRINT_FILE_NAME = "fingerprints.v1.log"
 # A torn entry has no newline, so the pattern skips it and still matches the next entry.

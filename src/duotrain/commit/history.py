@@ -6,10 +6,10 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import NamedTuple
 
-from duotrain.commit import queries
 from duotrain.commit.chain import Entry
-from duotrain.commit.database import read_chain, read_database, wait_for_backfill
 from duotrain.commit.errors import InvalidChainError
+from duotrain.commit.persistence import queries
+from duotrain.commit.persistence.database import read_chain, read_database, wait_for_backfill
 from duotrain.commit.record import Record, RosterEntry, decode_record
 from duotrain.errors import StorageError
 

@@ -29,13 +29,11 @@ import msgspec
 import numpy as np
 
 from duotrain.commit.chain import Entry, find_retained_payloads, get_head_hash
-from duotrain.commit.copier import ChainReader, ChainWriter, Mirror
-from duotrain.commit.disk import ServerDisk
-from duotrain.commit.errors import DiskFullError, PrunedPayloadError, SessionError
-from duotrain.commit.host import Proposal
-from duotrain.commit.messages import ChainTag
-from duotrain.commit.payload_store import RecoveryCallback
+from duotrain.commit.errors import PrunedPayloadError, SessionError
 from duotrain.commit.pending_writes import PendingWrites
+from duotrain.commit.persistence.disk import ServerDisk
+from duotrain.commit.persistence.payload_store import RecoveryCallback
+from duotrain.commit.persistence.store import Store
 from duotrain.commit.record import (
     EMPTY_CHAIN_HASH,
     PayloadName,
@@ -48,14 +46,16 @@ from duotrain.commit.record import (
     encode_record,
     hash_encoded_record,
 )
-from duotrain.commit.session import SendFunction, Session
+from duotrain.commit.replication.copier import ChainReader, ChainWriter, Mirror
+from duotrain.commit.replication.host import Proposal
+from duotrain.commit.replication.messages import ChainTag
+from duotrain.commit.replication.session import SendFunction, Session
 from duotrain.commit.silo_head import SiloHead
-from duotrain.commit.store import Store
-from duotrain.concurrency import create_thread_pool
 from duotrain.config.run_rules import SETUP_VERSION
 from duotrain.config.run_table import DEFAULT_RUN_TABLE, RunId, RunTable
-from duotrain.errors import HaltError, StorageError
+from duotrain.errors import DiskFullError, HaltError, StorageError
 from duotrain.ring.types import Words
+from duotrain.system.concurrency import create_thread_pool
 
 PAYLOAD_THREAD_COUNT = 3
 """One per payload of a step."""

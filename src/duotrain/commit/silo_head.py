@@ -9,12 +9,11 @@ from pathlib import Path
 import msgspec
 from blake3 import blake3
 
-from duotrain.atomic_file import sync_path
-from duotrain.commit.errors import DiskFullError
-from duotrain.commit.files import DirectoryLock, translate_os_errors
 from duotrain.commit.record import HASH_SIZE_BYTES, Record, compute_record_hash
 from duotrain.config.run_table import DEFAULT_RUN_TABLE, RunId, RunTable
-from duotrain.errors import HaltError, StorageError
+from duotrain.errors import DiskFullError, HaltError, StorageError
+from duotrain.storage.atomic_file import sync_path
+from duotrain.storage.state_directory import DirectoryLock, translate_os_errors
 
 HEAD_FILE_NAME = "head.v1"
 # Each slot has its own file system block, so a torn write damages only one.

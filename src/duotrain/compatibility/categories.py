@@ -22,10 +22,10 @@ from duotrain.config.category_values import DIGIT_BY_BOOLEAN_WORD
 from duotrain.config.job import CategoricalSpec
 from duotrain.config.run_rules import RunRules
 from duotrain.data.categories import hash_text, is_boolean_list
-from duotrain.data.category_cells import DistinctCells, convert_cells, find_distinct_cells
-from duotrain.data.cells import NULL_TEXTS, NUMBER_WITH_MARK
 from duotrain.data.features import ColumnLocation
-from duotrain.data.profiler import CategoryCounter
+from duotrain.data.profiling.profiler import CategoryCounter
+from duotrain.data.readers.category_cells import DistinctCells, convert_cells, find_distinct_cells
+from duotrain.data.readers.cells import NULL_TEXTS, NUMBER_WITH_MARK
 from duotrain.ring.types import Words
 
 

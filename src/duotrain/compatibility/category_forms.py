@@ -5,8 +5,8 @@ from collections.abc import Iterator
 import pyarrow as pa
 
 from duotrain.config.category_values import REGIONAL_DATE_PATTERN
-from duotrain.data.category_forms import find_matches, find_rounded_cells
-from duotrain.data.profile import SuspectForm
+from duotrain.data.profiling.profile import SuspectForm
+from duotrain.data.readers.category_forms import find_matches, find_rounded_cells
 
 _TRAILING_POINT_PATTERN = r"(?:[+-] *)?[0-9]+\.(?:[eE][+-]?[0-9]+)?"
 _YEAR_FIRST_PATTERN = "(?:19|20)[0-9]{2}(?:[/.][0-3]?[0-9]){2}(?: .*)?"

@@ -34,9 +34,9 @@ from duotrain.config.category_text import (
     TYPED_TEXT_PATTERN,
 )
 from duotrain.config.job import CategoricalSpec
-from duotrain.data.cells import NULL_TEXTS
-from duotrain.inference.onnx_builder import GraphBuilder
-from duotrain.inference.onnx_text import (
+from duotrain.data.readers.cells import NULL_TEXTS
+from duotrain.inference.onnx.builder import GraphBuilder
+from duotrain.inference.onnx.text import (
     add_bucket_indexes,
     add_index_lookup,
     add_match,

@@ -15,7 +15,7 @@ from duotrain.config.category_text import (
     TYPED_TEXT_PATTERN,
 )
 from duotrain.config.category_values import VALID_DATE_PATTERN
-from duotrain.inference.onnx_text import (
+from duotrain.inference.onnx.text import (
     create_class,
     escape_character,
     join_alternatives,

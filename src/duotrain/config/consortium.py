@@ -15,10 +15,10 @@ from typing import Literal, NamedTuple, TypeAlias
 
 import msgspec
 
-from duotrain.atomic_file import PUBLIC_MODE, open_replacement
 from duotrain.config.job_parser import describe_syntax_remedy
 from duotrain.config.run_table import DEFAULT_RUN_TABLE, RunTable
 from duotrain.errors import ConfigError
+from duotrain.storage.atomic_file import PUBLIC_MODE, open_replacement
 
 FORMAT_VERSION = 1
 MAX_NAME_BYTES = 200

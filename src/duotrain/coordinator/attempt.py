@@ -22,10 +22,9 @@ from duotrain.commit.record import (
     derive_mask_seed,
     derive_release_seed,
 )
-from duotrain.concurrency import Notifier, discard_futures, run_all
 from duotrain.coordinator.final_plan import FinalPlanStore
 from duotrain.coordinator.range_checks import PASSED_KEY, RangeChecks
-from duotrain.coordinator.silo_registry import SiloRegistry
+from duotrain.coordinator.silos.silo_registry import SiloRegistry
 from duotrain.coordinator.worker_pool import WorkerPool
 from duotrain.monitoring.monitor import Monitor
 from duotrain.monitoring.status_files import State
@@ -40,11 +39,12 @@ from duotrain.protocol.sharing import derive_payload_seed, derive_weight_seed, g
 from duotrain.ring.prg import Stream
 from duotrain.ring.types import Words
 from duotrain.runtime.mailbox import Mailboxes
-from duotrain.training.continuation import create_seal
+from duotrain.system.concurrency import Notifier, discard_futures, run_all
+from duotrain.training.continued_runs.continuation import create_seal
+from duotrain.training.continued_runs.sealed_state import StateOrigin, seal_slots
 from duotrain.training.model import SplitModel, Sum
+from duotrain.training.placement.topology import Pair
 from duotrain.training.programs import UPDATE_KINDS, Input, find_failed_check
-from duotrain.training.sealed_state import StateOrigin, seal_slots
-from duotrain.training.topology import Pair
 
 OPENING_WORD_COUNT = 2**21
 """A longer payload is masked and exchanged in parts, so that no whole copy of it is made."""

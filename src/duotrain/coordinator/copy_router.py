@@ -10,11 +10,11 @@ from collections import deque
 from collections.abc import Awaitable, Callable
 from typing import Any
 
-from duotrain.commit.messages import ChainPayload, ChainPayloadRequest, LedgerMessage
-from duotrain.concurrency import run_all
+from duotrain.commit.replication.messages import ChainPayload, ChainPayloadRequest, LedgerMessage
 from duotrain.net.connection import Connection
 from duotrain.ring.types import Words
 from duotrain.runtime.links import refuse_message
+from duotrain.system.concurrency import run_all
 
 ADDITIONAL_CONNECTION_COUNT = 3
 REQUESTS_PER_CONNECTION = 2

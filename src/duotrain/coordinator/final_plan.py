@@ -13,14 +13,13 @@ from pathlib import Path
 
 import numpy as np
 
-from duotrain.atomic_file import sync_path
-from duotrain.commit.errors import DiskFullError
-from duotrain.commit.files import add_checksum, remove_checksum, translate_os_errors
 from duotrain.commit.pending_writes import PendingWrites
-from duotrain.concurrency import create_thread_pool
-from duotrain.errors import HaltError
+from duotrain.errors import DiskFullError, HaltError
 from duotrain.protocol.messages import FinalPlan
-from duotrain.training.run_layout import RunLayout
+from duotrain.storage.atomic_file import sync_path
+from duotrain.storage.state_directory import add_checksum, remove_checksum, translate_os_errors
+from duotrain.system.concurrency import create_thread_pool
+from duotrain.training.placement.run_layout import RunLayout
 
 FINAL_PLAN_FILE_NAME = "final-plan.v1"
 

@@ -6,12 +6,11 @@ import secrets
 from typing import Any
 
 from duotrain.commit.errors import SessionError
-from duotrain.commit.messages import ChainCommit
-from duotrain.concurrency import discard_futures, run_first
+from duotrain.commit.replication.messages import ChainCommit
 from duotrain.coordinator.attempt import CoordinatorAttempt, ServerContext
 from duotrain.coordinator.attempt_failures import AttemptFailures
-from duotrain.coordinator.record_stream import SiloLink
 from duotrain.coordinator.release_gate import ReleaseGate
+from duotrain.coordinator.silos.record_stream import SiloLink
 from duotrain.monitoring.wait_report import WaitForwarder
 from duotrain.net.liveness import SERVER_POLL_SECONDS
 from duotrain.protocol import messages
@@ -29,10 +28,11 @@ from duotrain.protocol.release_policy import allows_release, list_next_kinds
 from duotrain.protocol.streaming import MAX_OPEN_ATTEMPT_COUNT
 from duotrain.runtime.links import ExclusiveLink
 from duotrain.runtime.options import NodeOptions
-from duotrain.training.plan_history import PLAN_REFUSAL, PlanHistory, PlanReport
+from duotrain.system.concurrency import discard_futures, run_first
+from duotrain.training.placement.plan_history import PLAN_REFUSAL, PlanHistory, PlanReport
+from duotrain.training.placement.topology import MAX_WORKER_WEIGHT
 from duotrain.training.programs import UPDATE_KINDS
 from duotrain.training.schedule import ChainHead
-from duotrain.training.topology import MAX_WORKER_WEIGHT
 
 MAX_OPEN_PROPOSAL_COUNT = 8
 APPROVAL_GRACE_SECONDS = 1.0

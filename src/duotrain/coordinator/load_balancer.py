@@ -7,8 +7,8 @@ import statistics
 from collections import defaultdict, deque
 from collections.abc import Mapping, Sequence
 
-from duotrain.net.access_link import BYTES_PER_MBIT
-from duotrain.training.topology import MAX_WORKER_WEIGHT, choose_dealers
+from duotrain.net.uplink.access_link import BYTES_PER_MBIT
+from duotrain.training.placement.topology import MAX_WORKER_WEIGHT, choose_dealers
 
 SMOOTHING = 0.3
 TOLERANCE_SECONDS = 0.003

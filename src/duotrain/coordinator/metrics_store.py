@@ -5,8 +5,8 @@ import contextlib
 import os
 from pathlib import Path
 
-from duotrain.concurrency import create_thread_pool
 from duotrain.protocol.messages import ENCRYPTED_METRICS_BYTES, Attempt, OwnMetrics
+from duotrain.system.concurrency import create_thread_pool
 
 METRICS_DIRECTORY_NAME = "encrypted-metrics"
 _MAX_INDEX_DISTANCE = 8

@@ -14,20 +14,19 @@ from typing import Any, cast
 
 from duotrain.commit.errors import SessionError
 from duotrain.commit.record import Record
-from duotrain.concurrency import discard_futures, run_all, run_first
 from duotrain.coordinator.attempt import CoordinatorAttempt, ServerContext
 from duotrain.coordinator.attempt_failures import AttemptFailures
-from duotrain.coordinator.failure_detector import TICK_SECONDS
-from duotrain.coordinator.membership import Membership
-from duotrain.coordinator.party_waits import PartyWaits
-from duotrain.coordinator.planner import Plan, StragglerPolicy
-from duotrain.coordinator.progress_watchdog import ProgressWatchdog
-from duotrain.coordinator.record_stream import SiloLink
+from duotrain.coordinator.planning.membership import Membership
+from duotrain.coordinator.planning.party_waits import PartyWaits
+from duotrain.coordinator.planning.planner import Plan, StragglerPolicy
+from duotrain.coordinator.planning.progress_watchdog import ProgressWatchdog
+from duotrain.coordinator.planning.retry_policy import RetryPolicy
+from duotrain.coordinator.planning.stream_planner import StreamPlanner
+from duotrain.coordinator.planning.top_up import TopUpBase
 from duotrain.coordinator.release_gate import ReleaseGate
-from duotrain.coordinator.retry_policy import RetryPolicy
+from duotrain.coordinator.silos.failure_detector import TICK_SECONDS
+from duotrain.coordinator.silos.record_stream import SiloLink
 from duotrain.coordinator.step_timing import StepTimingLog
-from duotrain.coordinator.stream_planner import StreamPlanner
-from duotrain.coordinator.top_up import TopUpBase
 from duotrain.errors import ConfigError, DuotrainError, RangeError
 from duotrain.monitoring.wait_report import WaitFilter, WaitForwarder
 from duotrain.protocol import messages
@@ -37,19 +36,20 @@ from duotrain.protocol.top_ups import allows_top_ups
 from duotrain.ring.types import WORD_BYTES
 from duotrain.runtime.links import ExclusiveLink, refuse_message
 from duotrain.runtime.options import NodeOptions
+from duotrain.system.concurrency import discard_futures, run_all, run_first
 from duotrain.training.bank_metrics import check_evaluation_rows
-from duotrain.training.plan_history import PLAN_REFUSAL
-from duotrain.training.programs import UPDATE_KINDS, list_parameter_tasks
-from duotrain.training.schedule import ChainHead, Kind, get_next_kind, get_stop_step
-from duotrain.training.sealed_state import get_attempt_origin
-from duotrain.training.step_cost import count_term_bytes
-from duotrain.training.sum_encoding import choose_sum_bit_count
-from duotrain.training.topology import (
+from duotrain.training.continued_runs.sealed_state import get_attempt_origin
+from duotrain.training.placement.plan_history import PLAN_REFUSAL
+from duotrain.training.placement.topology import (
     MAX_WORKER_WEIGHT,
     choose_chunk_row_count,
     is_remote,
     list_worker_machines,
 )
+from duotrain.training.programs import UPDATE_KINDS, list_parameter_tasks
+from duotrain.training.schedule import ChainHead, Kind, get_next_kind, get_stop_step
+from duotrain.training.step_cost import count_term_bytes
+from duotrain.training.sum_encoding import choose_sum_bit_count
 
 PIPELINE_DEPTH = 3
 """Open attempts. There is one less if plans can change, because each pause discards them."""

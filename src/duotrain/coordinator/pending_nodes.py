@@ -5,8 +5,8 @@ from pathlib import Path
 
 import msgspec
 
-from duotrain.atomic_file import open_replacement
-from duotrain.commit.files import add_checksum, read_checked_file
+from duotrain.storage.atomic_file import open_replacement
+from duotrain.storage.state_directory import add_checksum, read_checked_file
 
 PENDING_NODES_FILE_NAME = "pending-nodes.v1"
 

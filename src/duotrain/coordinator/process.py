@@ -11,35 +11,40 @@ import functools
 from collections.abc import Callable
 from typing import Any, cast
 
-from duotrain.backlog import CountedQueue
-from duotrain.commit.disk import ServerDisk
-from duotrain.commit.errors import DiskFullError, SessionError
+from duotrain.commit.errors import SessionError
 from duotrain.commit.fingerprints import FingerprintLog
 from duotrain.commit.ledger import Ledger
-from duotrain.commit.messages import LEDGER_MESSAGE_TYPES, ChainCommit, LedgerMessage
+from duotrain.commit.persistence.disk import ServerDisk
 from duotrain.commit.record import get_setup_version, is_in_roster
+from duotrain.commit.replication.messages import LEDGER_MESSAGE_TYPES, ChainCommit, LedgerMessage
 from duotrain.commit.standby_marker import set_standby_marker
 from duotrain.compatibility.rewound_releases import check_rewound_releases
-from duotrain.concurrency import Notifier, run_first
 from duotrain.config.job_file import get_job_hash
 from duotrain.config.run_rules import SETUP_VERSION
 from duotrain.coordinator.attempt import ServerContext
 from duotrain.coordinator.attempt_failures import AttemptFailures
 from duotrain.coordinator.copy_router import CopyRouter
-from duotrain.coordinator.failover import Failover
 from duotrain.coordinator.final_plan import FinalPlanStore
 from duotrain.coordinator.helper import Helper
-from duotrain.coordinator.log_follower import ObsoleteChainError
-from duotrain.coordinator.log_sender import RunOutcome
 from duotrain.coordinator.metrics_store import MetricsStore
 from duotrain.coordinator.orchestrator import Orchestrator
 from duotrain.coordinator.range_checks import RangeChecks
-from duotrain.coordinator.record_stream import ReleaseSource
-from duotrain.coordinator.role_server import RoleServer, listen_as_coordinator
 from duotrain.coordinator.shutdown import Shutdown
-from duotrain.coordinator.silo_registry import SiloRegistry
+from duotrain.coordinator.silos.record_stream import ReleaseSource
+from duotrain.coordinator.silos.silo_registry import SiloRegistry
+from duotrain.coordinator.standby.failover import Failover
+from duotrain.coordinator.standby.log_follower import ObsoleteChainError
+from duotrain.coordinator.standby.log_sender import RunOutcome
+from duotrain.coordinator.standby.role_server import RoleServer, listen_as_coordinator
 from duotrain.coordinator.worker_pool import WorkerPool
-from duotrain.errors import ConfigError, DataError, HaltError, RangeError, quote_claim
+from duotrain.errors import (
+    ConfigError,
+    DataError,
+    DiskFullError,
+    HaltError,
+    RangeError,
+    quote_claim,
+)
 from duotrain.monitoring.monitor import CAUSE_SECONDS, Monitor
 from duotrain.monitoring.wait_report import (
     RECONNECTION_GRACE_SECONDS,
@@ -61,7 +66,9 @@ from duotrain.runtime.links import ExclusiveLink, open_endpoint
 from duotrain.runtime.mailbox import Mailboxes
 from duotrain.runtime.module_record import check_module_record
 from duotrain.runtime.options import NodeOptions
-from duotrain.training.continuation import create_seal
+from duotrain.system.backlog import CountedQueue
+from duotrain.system.concurrency import Notifier, run_first
+from duotrain.training.continued_runs.continuation import create_seal
 from duotrain.training.model import SplitModel
 from duotrain.training.schedule import describe_last_model
 

@@ -8,9 +8,8 @@ import itertools
 from collections.abc import Callable, Sequence
 from typing import Literal
 
-from duotrain.concurrency import Notifier
 from duotrain.config.run_table import RunId
-from duotrain.coordinator.record_stream import SiloLink
+from duotrain.coordinator.silos.record_stream import SiloLink
 from duotrain.monitoring.monitor import Monitor
 from duotrain.net.connection import Connection
 from duotrain.protocol.messages import Attempt, CheckShare, ChecksPassed, FailedCheck
@@ -18,6 +17,7 @@ from duotrain.ring.types import Words
 from duotrain.runtime.failed_checks import FailedCheckFile
 from duotrain.runtime.links import ExclusiveLink
 from duotrain.runtime.mailbox import Mailboxes
+from duotrain.system.concurrency import Notifier
 
 PASSED_KEY = "checks passed"
 FIRST_OPENER_COUNT = 2

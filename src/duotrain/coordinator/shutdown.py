@@ -16,11 +16,10 @@ from typing import Any
 
 from duotrain.commit.ledger import Ledger
 from duotrain.commit.record import is_in_roster
-from duotrain.concurrency import Notifier, run_first
 from duotrain.config.job_file import get_job_hash
 from duotrain.coordinator.pending_nodes import NodeKey, PendingNodes
-from duotrain.coordinator.record_stream import SiloLink
-from duotrain.coordinator.silo_registry import SiloRegistry
+from duotrain.coordinator.silos.record_stream import SiloLink
+from duotrain.coordinator.silos.silo_registry import SiloRegistry
 from duotrain.coordinator.worker_pool import WorkerPool
 from duotrain.monitoring.monitor import Monitor
 from duotrain.net.connection import Connection
@@ -30,6 +29,7 @@ from duotrain.ring.types import Words
 from duotrain.runtime.links import ExclusiveLink
 from duotrain.runtime.options import NodeOptions
 from duotrain.runtime.run_end import POLL_SECONDS, RunEndFile, wait_until_idle
+from duotrain.system.concurrency import Notifier, run_first
 from duotrain.training.schedule import get_stop_step
 
 MIN_REPORTED_SECONDS = 0.5

@@ -6,7 +6,6 @@ from typing import Any
 
 import msgspec
 
-from duotrain.concurrency import Notifier
 from duotrain.coordinator.load_balancer import WorkerBalancer
 from duotrain.monitoring.wait_report import WaitForwarder
 from duotrain.net.connection import Connection
@@ -15,8 +14,9 @@ from duotrain.protocol.nodes import COORDINATORS, list_workers
 from duotrain.ring.types import Words
 from duotrain.runtime.links import ExclusiveLink, refuse_message
 from duotrain.runtime.mailbox import Mailboxes
+from duotrain.system.concurrency import Notifier
+from duotrain.training.placement.topology import Pair
 from duotrain.training.programs import UPDATE_KINDS
-from duotrain.training.topology import Pair
 
 SHARED_SILENCE_SECONDS = 0.15
 """Beside a silent worker, this counts as silence: one machine's Pings leave in different polls."""

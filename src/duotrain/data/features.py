@@ -8,11 +8,11 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from duotrain import exact_math
 from duotrain.config.job import MAX_ROW_WEIGHT, CrossEntropySpec, Job, MseSpec
 from duotrain.data.rows import FEATURE_FRACTION_BITS, FEATURE_LIMIT, Rows
 from duotrain.data.statistics import RAW_VALUE_LIMIT, Statistics
 from duotrain.errors import DataError
+from duotrain.ring import exact_math
 from duotrain.ring.types import Floats, Words
 
 # A smaller weight could underflow in a float64 product, which the loss on shares would not repeat.
@@ -52,7 +52,7 @@ class ColumnLocation:
     def create_error(self, index: int, message: str) -> DataError:
         row = f"row {self.row_numbers[index]}"
         if self.path.is_dir():
-            from duotrain.data.part_rows import describe_part_row
+            from duotrain.data.sources.part_rows import describe_part_row
 
             row += f" ({describe_part_row(self.path, int(self.row_numbers[index]))})"
         return DataError(f"{self.path}: {row}, column {self.name!r}: {message}")

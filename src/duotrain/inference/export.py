@@ -3,11 +3,11 @@
 from collections.abc import Collection
 from pathlib import Path
 
+from duotrain.compatibility.unchanged_weights import warn_about_undetected_columns
 from duotrain.errors import ConfigError
 from duotrain.inference.untrained_columns import neutralize_untrained_columns
 from duotrain.model_file import read_model, read_runnable_model, save_model
-from duotrain.nn.unchanged_weights import warn_about_undetected_columns
-from duotrain.output_file import replace_file
+from duotrain.storage.output_file import replace_file
 
 
 def export_model(model_path: Path, output_path: Path, factories: Collection[str] = ()) -> None:
@@ -26,7 +26,7 @@ def export_model(model_path: Path, output_path: Path, factories: Collection[str]
 
 def encode_onnx_model(model_path: Path, factories: Collection[str] = ()) -> bytes:
     """Return the content of the ONNX export. Evidence names its hash, so it must not vary."""
-    from duotrain.inference.onnx_graph import build_onnx_model
+    from duotrain.inference.onnx.graph import build_onnx_model
 
     model = neutralize_untrained_columns(read_runnable_model(model_path, factories))
     return bytes(build_onnx_model(model).SerializeToString())

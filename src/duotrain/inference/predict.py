@@ -9,7 +9,7 @@ import pyarrow as pa
 from threadpoolctl import ThreadpoolController
 
 from duotrain.data.features import ValueBatch, prepare_rows
-from duotrain.data.reader import read_values
+from duotrain.data.readers.reader import read_values
 from duotrain.data.statistics import clear_untrained_categories
 from duotrain.errors import ConfigError
 from duotrain.inference.score_writer import write_tables
@@ -17,8 +17,8 @@ from duotrain.inference.untrained_columns import neutralize_untrained_columns
 from duotrain.model_file import Model, read_runnable_model
 from duotrain.nn.float_model import FloatModel
 from duotrain.nn.losses import compute_scores
-from duotrain.resources import get_core_count
 from duotrain.ring.types import Floats
+from duotrain.system.resources import get_core_count
 
 # The activations of this many rows stay in the processor's cache; see journal/inference.md.
 _SLICE_ROW_COUNT = 512

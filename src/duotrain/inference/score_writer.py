@@ -10,9 +10,9 @@ import pyarrow.compute as pc
 import pyarrow.csv
 import pyarrow.parquet
 
-from duotrain.data.files import PARQUET_SUFFIXES
+from duotrain.data.sources.files import PARQUET_SUFFIXES
 from duotrain.errors import ConfigError, DataError
-from duotrain.output_file import open_output
+from duotrain.storage.output_file import open_output
 
 # A spreadsheet evaluates such a cell even if it is quoted. A sign before only the characters of
 # numbers, phone numbers and Base64 cannot call a function.

@@ -6,7 +6,7 @@ import logging
 from duotrain.data.statistics import mark_untrained_columns
 from duotrain.model_file import Model
 from duotrain.nn.float_model import FloatModel
-from duotrain.training.warm_start import complete_statistics
+from duotrain.training.continued_runs.warm_start import complete_statistics
 
 
 def neutralize_untrained_columns(model: Model) -> Model:

@@ -4,8 +4,7 @@ import math
 from collections.abc import Mapping, Sequence
 from datetime import timedelta
 
-from duotrain.commit.audit import AuditResult
-from duotrain.nn.metric_bounds import BOUND_NAMES, get_bounds
+from duotrain.nn.metrics.metric_bounds import BOUND_NAMES, get_bounds
 
 MAX_NAMES_PER_MESSAGE = 5
 
@@ -36,18 +35,3 @@ def format_metrics(metrics: Mapping[str, float]) -> str:
     """Return every metric with its name and its bounds, on one line."""
     names = [name for name in metrics if name not in BOUND_NAMES]
     return ", ".join(f"{name} {format_metric(metrics, name)}" for name in names)
-
-
-def describe_audit_evidence(result: AuditResult) -> str:
-    """Return what an audit has checked, and what it could not."""
-    text = (
-        f"Checked {result.chain_count} server log(s) with {result.record_count:,} records up to "
-        f"step {result.committed_step:,}, {result.payload_count:,} payloads, "
-        f"{result.silo_head_count:,} silo head(s) and {result.fingerprint_count:,} seed "
-        "fingerprints."
-    )
-    if result.newer_head_count:
-        text += f" {result.newer_head_count:,} newer silo head(s) need later evidence of a server."
-    if result.chain_count < 2:
-        text += " The servers were not compared: that needs the evidence of both."
-    return text

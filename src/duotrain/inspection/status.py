@@ -8,12 +8,12 @@ from typing import Any
 import msgspec
 import psutil
 
-from duotrain.commit.files import DirectoryLock
 from duotrain.commit.silo_head import read_current_slot
 from duotrain.errors import ConfigError, StorageError
 from duotrain.monitoring.monitor import HEARTBEAT_INTERVAL_SECONDS
 from duotrain.monitoring.status_files import NodeStatus, read_node_status
-from duotrain.silo.release_store import read_verified_result
+from duotrain.silo.state_files.release_store import read_verified_result
+from duotrain.storage.state_directory import DirectoryLock
 
 UNRESPONSIVE_AFTER_SECONDS = 4 * HEARTBEAT_INTERVAL_SECONDS
 

@@ -12,7 +12,6 @@ from typing import Any
 
 import msgspec
 
-from duotrain.atomic_file import PRIVATE_DIRECTORY_MODE, create_directory
 from duotrain.commit.history import read_history_ends
 from duotrain.commit.record import SERVER_NAMES
 from duotrain.config.arguments import convert_to_integer
@@ -28,7 +27,7 @@ from duotrain.config.consortium import (
 from duotrain.config.job import Job, LinearSpec
 from duotrain.config.job_file import load_job
 from duotrain.config.run_rules import SETUP_VERSION
-from duotrain.data.files import find_silo_files, find_validation_file, get_table_size
+from duotrain.data.sources.files import find_silo_files, find_validation_file, get_table_size
 from duotrain.errors import ConfigError, DuotrainError, StorageError
 from duotrain.inspection.status import RunStatus
 from duotrain.inspection.step_log import read_setup_version
@@ -45,19 +44,20 @@ from duotrain.launcher.run_table import choose_run_table, move_earlier_replicas,
 from duotrain.launcher.status import get_run_status
 from duotrain.launcher.supervisor import Node, Supervisor
 from duotrain.model_file import resolve_run_rules
-from duotrain.net.http_proxy import DIRECT_ENVIRONMENT
-from duotrain.net.identity import generate_identity, has_identity, load_identity
+from duotrain.net.identities.identity import generate_identity, has_identity, load_identity
+from duotrain.net.proxies.http_proxy import DIRECT_ENVIRONMENT
 from duotrain.protocol.release_policy import PLAINTEXT_OPTION, SHARING_OPTION
-from duotrain.resources import get_core_count
 from duotrain.runtime.memory import check_local_memory
 from duotrain.runtime.open_files import check_file_limit
 from duotrain.runtime.options import CACHE_DIRECTORY_NAME
-from duotrain.training.continuation import read_storage_keys
+from duotrain.storage.atomic_file import PRIVATE_DIRECTORY_MODE, create_directory
+from duotrain.system.resources import get_core_count
+from duotrain.training.continued_runs.continuation import read_storage_keys
+from duotrain.training.continued_runs.warm_start import check_output_directories
 from duotrain.training.model import SplitModel
+from duotrain.training.placement.topology import CHUNK_ROW_COUNT
 from duotrain.training.schedule import get_stop_step
-from duotrain.training.silo_data import SiloData
-from duotrain.training.topology import CHUNK_ROW_COUNT
-from duotrain.training.warm_start import check_output_directories
+from duotrain.training.silo_rows.silo_data import SiloData
 
 POLL_INTERVAL_SECONDS = 0.04
 PRODUCTS_PER_WORKER = 3 * 2**23

@@ -14,7 +14,7 @@ from duotrain.inspection.formatting import format_names
 from duotrain.inspection.step_log import check_same_run
 from duotrain.launcher.run_directory import RunDirectory
 from duotrain.model_file import copy_models, remove_result, write_result
-from duotrain.silo.release_store import ReleaseStore, read_verified_result
+from duotrain.silo.state_files.release_store import ReleaseStore, read_verified_result
 from duotrain.training.bank_metrics import merge_bank_metrics
 
 

@@ -6,8 +6,8 @@ from pathlib import Path
 from duotrain.commit.history import read_history_ends
 from duotrain.commit.record import is_in_roster
 from duotrain.launcher.run_directory import RunDirectory
-from duotrain.net.identity import has_identity, load_identity
-from duotrain.silo.table_digest import compute_table_digest
+from duotrain.net.identities.identity import has_identity, load_identity
+from duotrain.silo.state_files.table_digest import compute_table_digest
 
 
 def find_changed_silos(

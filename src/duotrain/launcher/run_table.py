@@ -5,10 +5,8 @@ import secrets
 from collections.abc import Iterable
 from pathlib import Path
 
-from duotrain.atomic_file import PRIVATE_DIRECTORY_MODE, create_directory
-from duotrain.commit.database import DATABASE_FILE_NAME
-from duotrain.commit.files import translate_os_errors
 from duotrain.commit.history import read_history_ends
+from duotrain.commit.persistence.database import DATABASE_FILE_NAME
 from duotrain.commit.record import SERVER_NAMES
 from duotrain.commit.silo_head import read_current_slot
 from duotrain.config.consortium import MAX_REPLICA_COUNT, load_consortium
@@ -17,6 +15,8 @@ from duotrain.errors import ConfigError, StorageError
 from duotrain.launcher.run_directory import RunDirectory, get_replica_name
 from duotrain.protocol.messages import RunEnded
 from duotrain.runtime.run_end import RunEndFile
+from duotrain.storage.atomic_file import PRIVATE_DIRECTORY_MODE, create_directory
+from duotrain.storage.state_directory import translate_os_errors
 
 
 def choose_run_table(run: RunDirectory, silo_names: list[str]) -> RunTable:

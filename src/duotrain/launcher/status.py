@@ -10,7 +10,7 @@ from duotrain.inspection.status import RunStatus, get_effective_state, interpret
 from duotrain.launcher.run_directory import HELPER, ORCHESTRATOR, RunDirectory
 from duotrain.model_file import RESULT_FILE_NAME
 from duotrain.monitoring.status_files import read_node_status
-from duotrain.silo.release_store import read_verified_result
+from duotrain.silo.state_files.release_store import read_verified_result
 
 
 def get_run_status(run_directory: Path) -> RunStatus:

@@ -14,17 +14,17 @@ from typing import IO, cast
 
 import msgspec
 
-from duotrain.atomic_file import PRIVATE_DIRECTORY_MODE, create_directory
 from duotrain.errors import DuotrainError, find_claim_origin
-from duotrain.exit_status import (
+from duotrain.launcher.fork_safety import close_after_fork
+from duotrain.monitoring.status_files import MAX_FILE_BYTES, read_node_status, write_atomically
+from duotrain.storage.atomic_file import PRIVATE_DIRECTORY_MODE, create_directory
+from duotrain.system.exit_status import (
     ERROR_PREFIX,
     EXIT_FINAL_FAILURE,
     EXIT_TRANSIENT_FAILURE,
     is_crash_status,
 )
-from duotrain.launcher.fork_safety import close_after_fork
-from duotrain.monitoring.status_files import MAX_FILE_BYTES, read_node_status, write_atomically
-from duotrain.resources import get_core_count
+from duotrain.system.resources import get_core_count
 
 LOG_FILE = "node.log"
 STOP_TIMEOUT_SECONDS = 5.0

@@ -5,7 +5,6 @@ import time
 from collections.abc import Callable, Sequence
 from pathlib import Path
 
-from duotrain.atomic_file import PRIVATE_DIRECTORY_MODE, create_directory
 from duotrain.commit.history import read_history_ends
 from duotrain.commit.record import SERVER_NAMES
 from duotrain.config.consortium import (
@@ -16,7 +15,7 @@ from duotrain.config.consortium import (
     write_consortium,
 )
 from duotrain.config.job_file import load_job
-from duotrain.data.files import find_silo_files, find_validation_file
+from duotrain.data.sources.files import find_silo_files, find_validation_file
 from duotrain.errors import ConfigError
 from duotrain.inspection.step_log import check_same_run
 from duotrain.launcher.local import POLL_INTERVAL_SECONDS
@@ -26,6 +25,7 @@ from duotrain.launcher.supervisor import Node, NodeFailedError, Supervisor
 from duotrain.monitoring.status_files import read_node_status
 from duotrain.protocol.release_policy import SHARING_OPTION
 from duotrain.runtime.open_files import check_file_limit
+from duotrain.storage.atomic_file import PRIVATE_DIRECTORY_MODE, create_directory
 from duotrain.verification.result import (
     VERIFY_OPTION,
     VerificationResult,

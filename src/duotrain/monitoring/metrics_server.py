@@ -20,8 +20,8 @@ from prometheus_client.exposition import generate_latest
 from prometheus_client.registry import Collector
 
 from duotrain.errors import ConfigError
-from duotrain.internal_errors import log_internal_error
 from duotrain.monitoring.status_files import NodeStatus, State
+from duotrain.system.internal_errors import log_internal_error
 
 if TYPE_CHECKING:
     from duotrain.config.consortium import Address

@@ -22,16 +22,7 @@ from typing import TYPE_CHECKING, Any, Literal, NamedTuple, Self, get_args
 
 import msgspec
 
-from duotrain.atomic_file import (
-    PRIVATE_DIRECTORY_MODE,
-    create_directory,
-    remove_abandoned_files,
-    sync_ancestors,
-)
-from duotrain.commit.files import DirectoryLock, translate_os_errors
 from duotrain.errors import DuotrainError
-from duotrain.exit_status import is_transient_error
-from duotrain.internal_errors import describe_resource_error
 from duotrain.monitoring.status_files import (
     EVENTS_FILE,
     PROGRESS_FILE,
@@ -44,6 +35,15 @@ from duotrain.monitoring.status_files import (
     read_node_status,
     write_atomically,
 )
+from duotrain.storage.atomic_file import (
+    PRIVATE_DIRECTORY_MODE,
+    create_directory,
+    remove_abandoned_files,
+    sync_ancestors,
+)
+from duotrain.storage.state_directory import DirectoryLock, translate_os_errors
+from duotrain.system.exit_status import is_transient_error
+from duotrain.system.internal_errors import describe_resource_error
 
 if TYPE_CHECKING:
     from duotrain.config.consortium import Address

@@ -11,18 +11,18 @@ from typing import Any, TypeAlias
 
 import msgspec
 
-from duotrain.backlog import BacklogFullError
 from duotrain.config.consortium import Role
 from duotrain.net import frames
-from duotrain.net.bulk_queue import BulkChannel
 from duotrain.net.errors import ConnectionClosed, PeerRefused, ProtocolError
-from duotrain.net.link_meter import LinkMeter, PathMeter
-from duotrain.net.link_scheduler import LinkScheduler
 from duotrain.net.send_thread import SendThread
 from duotrain.net.sockets import get_arrival_time
 from duotrain.net.stream import TlsStream
 from duotrain.net.tls import TlsContext, TlsSession
+from duotrain.net.uplink.bulk_queue import BulkChannel
+from duotrain.net.uplink.link_meter import LinkMeter, PathMeter
+from duotrain.net.uplink.link_scheduler import LinkScheduler
 from duotrain.ring.types import Words
+from duotrain.system.backlog import BacklogFullError
 
 __all__ = ["Connection", "ConnectionClosed", "MessageHandler", "TransferHandler"]
 

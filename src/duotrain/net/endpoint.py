@@ -21,13 +21,11 @@ from typing import Any, TypeAlias
 
 import msgspec
 
-from duotrain.concurrency import discard_futures
 from duotrain.config.consortium import (
     Address,
     Consortium,
     is_loopback_host,
 )
-from duotrain.net.access_link import AccessLink
 from duotrain.net.connection import Connection
 from duotrain.net.control import (
     CONTROL_DECODER,
@@ -46,15 +44,17 @@ from duotrain.net.errors import (
     UnresolvedHost,
 )
 from duotrain.net.heartbeats import HeartbeatMonitor
-from duotrain.net.identity import Identity
-from duotrain.net.link_meter import LinkMeter
-from duotrain.net.link_scheduler import LinkScheduler
+from duotrain.net.identities.identity import Identity
+from duotrain.net.identities.pinned_certificates import PinnedCertificates
 from duotrain.net.listener import Listener
-from duotrain.net.pinned_certificates import PinnedCertificates
 from duotrain.net.probe import PROBE_TIMEOUT_SECONDS, LinkMeasurement, answer_probes, measure_link
-from duotrain.net.routing import Router
+from duotrain.net.proxies.routing import Router
 from duotrain.net.sockets import bind_socket, configure_socket
 from duotrain.net.tls import TlsContext
+from duotrain.net.uplink.access_link import AccessLink
+from duotrain.net.uplink.link_meter import LinkMeter
+from duotrain.net.uplink.link_scheduler import LinkScheduler
+from duotrain.system.concurrency import discard_futures
 
 HANDSHAKE_TIMEOUT_SECONDS = 15.0
 MIN_BACKOFF_SECONDS = 0.02

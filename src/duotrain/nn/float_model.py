@@ -24,7 +24,6 @@ from duotrain.config.job import (
     iterate_layer_list,
 )
 from duotrain.data.rows import FEATURE_FRACTION_BITS, Rows
-from duotrain.exact_math import compute_normal_distribution
 from duotrain.nn.bins import append_bins
 from duotrain.nn.inputs import InputEncoder
 from duotrain.nn.layers import add_linear_parameters
@@ -32,6 +31,7 @@ from duotrain.nn.parameters import ParameterLayout
 from duotrain.nn.pytorch.function import Backward
 from duotrain.nn.pytorch.layer import TorchModule
 from duotrain.nn.silo_layers import add_layer_norm_parameters, draw_dropout_factors
+from duotrain.ring.exact_math import compute_normal_distribution
 from duotrain.ring.fixed import decode_fixed
 from duotrain.ring.types import Floats, Words
 

@@ -10,9 +10,9 @@ from dataclasses import dataclass
 import numpy as np
 from numpy.typing import NDArray
 
-from duotrain.exact_math import compute_normal_distribution
 from duotrain.nn.silo_layers import SiloTape
 from duotrain.nn.silo_limits import ACTIVATION_FRACTION_BITS, ACTIVATION_ONE
+from duotrain.ring.exact_math import compute_normal_distribution
 from duotrain.ring.fixed import encode_fixed
 from duotrain.ring.types import Words
 

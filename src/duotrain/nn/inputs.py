@@ -6,9 +6,9 @@ from typing import NamedTuple, TypeVar
 import numpy as np
 from numpy.typing import NDArray
 
-from duotrain import exact_math
 from duotrain.config.job import DataSpec
 from duotrain.nn.parameters import ParameterLayout
+from duotrain.ring import exact_math
 from duotrain.ring.keyed import draw_row_uniforms
 from duotrain.ring.lazy_words import iterate_spans
 from duotrain.ring.types import Floats, Words

@@ -11,8 +11,8 @@ instead, which no silo may learn.
 
 import numpy as np
 
-from duotrain import exact_math
 from duotrain.config.job import BceSpec, CrossEntropySpec, FocalSpec, LossSpec, MseSpec
+from duotrain.ring import exact_math
 from duotrain.ring.types import Floats
 
 

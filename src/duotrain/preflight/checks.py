@@ -15,40 +15,36 @@ from typing import Literal
 import msgspec
 import uvloop
 
-from duotrain.atomic_file import PRIVATE_DIRECTORY_MODE, create_directory
-from duotrain.commit.database import DATABASE_FILE_NAME
 from duotrain.commit.errors import InvalidChainError
-from duotrain.commit.files import translate_os_errors
 from duotrain.commit.history import read_history_ends
+from duotrain.commit.persistence.database import DATABASE_FILE_NAME
 from duotrain.commit.record import EMPTY_CHAIN_HASH, SERVER_NAMES, check_storage_key
 from duotrain.commit.silo_head import read_current_slot
 from duotrain.config.consortium import Address, Server, load_consortium
 from duotrain.config.job import Job
 from duotrain.config.job_file import get_job_hash, load_job
 from duotrain.config.run_rules import SETUP_VERSION
-from duotrain.data.cache import get_record_width
-from duotrain.data.object_store import fetch_tables
+from duotrain.data.preparation.cache import get_record_width
+from duotrain.data.preparation.object_store import fetch_tables
 from duotrain.errors import ConfigError, DataError, DuotrainError, StorageError, quote_claim
-from duotrain.exit_status import is_transient_error
-from duotrain.file_locks import check_lock_support
 from duotrain.inspection.formatting import format_duration
 from duotrain.model_file import resolve_run_rules
-from duotrain.net.certificates import inspect_certificate
 from duotrain.net.endpoint import Endpoint
 from duotrain.net.errors import NetworkError, PeerRefused, ProxyRefused
 from duotrain.net.frames import MAX_PAYLOAD_BYTES
-from duotrain.net.identity import load_identity
-from duotrain.net.pinned_certificates import select_credential
+from duotrain.net.identities.certificates import inspect_certificate
+from duotrain.net.identities.identity import load_identity
+from duotrain.net.identities.pinned_certificates import select_credential
 from duotrain.net.probe import LinkMeasurement
-from duotrain.net.routing import Router
+from duotrain.net.proxies.routing import Router
 from duotrain.net.tls import TlsContext
-from duotrain.nn.module_fingerprint import compute_module_fingerprint
+from duotrain.nn.pytorch.module_fingerprint import compute_module_fingerprint
 from duotrain.preflight.measurements import (
     PartyMeasurement,
     read_measurement,
     write_measurement,
 )
-from duotrain.preflight.prediction import StepPredictor
+from duotrain.preflight.throughput_estimate import StepPredictor
 from duotrain.protocol.data_messages import Message
 from duotrain.protocol.release_policy import (
     MIN_PRIVATE_ROW_COUNT,
@@ -57,6 +53,7 @@ from duotrain.protocol.release_policy import (
     check_plaintext,
     check_steps_option,
 )
+from duotrain.reference.target_trial import find_target_refusal
 from duotrain.ring.types import WORD_BYTES
 from duotrain.runtime.certificate_expiry import EXPIRY_WARNING_PERIOD, describe_expiry
 from duotrain.runtime.failed_checks import read_failed_check
@@ -64,21 +61,24 @@ from duotrain.runtime.memory import check_process_memory
 from duotrain.runtime.open_files import check_file_limit
 from duotrain.runtime.options import CACHE_DIRECTORY_NAME
 from duotrain.runtime.state_owner import check_state_owner
-from duotrain.silo.table_digest import (
+from duotrain.silo.state_files.table_digest import (
     TableDigestFile,
     compute_table_digest,
     read_stored_setup_version,
 )
-from duotrain.target_trial import find_target_refusal
+from duotrain.storage.atomic_file import PRIVATE_DIRECTORY_MODE, create_directory
+from duotrain.storage.file_locks import check_lock_support
+from duotrain.storage.state_directory import translate_os_errors
+from duotrain.system.exit_status import is_transient_error
+from duotrain.training.continued_runs.warm_start import check_output_directories
 from duotrain.training.model import SplitModel
-from duotrain.training.silo_data import DataSummary, SiloData
-from duotrain.training.silo_profile import (
+from duotrain.training.silo_rows.silo_data import DataSummary, SiloData
+from duotrain.training.silo_rows.silo_profile import (
     has_other_row_counts,
     iterate_profile_lines,
     restore_baseline,
 )
 from duotrain.training.silo_state import SiloState
-from duotrain.training.warm_start import check_output_directories
 
 DISK_RESERVE_BYTES = 100 * 10**6
 FSYNC_SAMPLE_COUNT = 5

@@ -5,11 +5,11 @@ from typing import Literal
 
 import msgspec
 
-from duotrain.atomic_file import PUBLIC_MODE
 from duotrain.config.consortium import Consortium
 from duotrain.errors import ConfigError
 from duotrain.net.probe import LinkMeasurement
-from duotrain.output_file import replace_file
+from duotrain.storage.atomic_file import PUBLIC_MODE
+from duotrain.storage.output_file import replace_file
 
 
 class PartyMeasurement(msgspec.Struct, kw_only=True):

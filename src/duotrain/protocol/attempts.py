@@ -20,15 +20,15 @@ from duotrain.protocol.messages import NONCE_BYTES, Announce, Attempt
 from duotrain.protocol.top_ups import is_valid_top_up
 from duotrain.ring.prg import Seed
 from duotrain.training.model import SplitModel
-from duotrain.training.plan_history import PlanHistory, PlanReport
-from duotrain.training.programs import list_parameter_tasks
-from duotrain.training.run_layout import RunLayout
-from duotrain.training.schedule import ChainHead
-from duotrain.training.sum_encoding import choose_sum_bit_count
-from duotrain.training.topology import (
+from duotrain.training.placement.plan_history import PlanHistory, PlanReport
+from duotrain.training.placement.run_layout import RunLayout
+from duotrain.training.placement.topology import (
     MAX_WORKER_WEIGHT,
     list_chunk_row_counts,
 )
+from duotrain.training.programs import list_parameter_tasks
+from duotrain.training.schedule import ChainHead
+from duotrain.training.sum_encoding import choose_sum_bit_count
 
 _ID_CONTEXT = "duotrain attempt ID"
 

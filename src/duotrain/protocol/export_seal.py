@@ -4,9 +4,9 @@ from collections.abc import Iterable, Sequence
 
 from duotrain.commit.record import Record
 from duotrain.protocol.sharing import get_computing_servers
-from duotrain.training.continuation import create_seal
+from duotrain.training.continued_runs.continuation import create_seal
+from duotrain.training.continued_runs.sealed_state import Seal
 from duotrain.training.model import SplitModel
-from duotrain.training.sealed_state import Seal
 
 
 def create_export_seal(

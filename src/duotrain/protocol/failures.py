@@ -4,10 +4,10 @@ import traceback
 from pathlib import Path
 
 from duotrain.errors import HaltError, quote_claim
-from duotrain.exit_status import is_transient_error
-from duotrain.internal_errors import log_internal_error
 from duotrain.protocol.messages import Failure
 from duotrain.ring.wire import PayloadSizeError
+from duotrain.system.exit_status import is_transient_error
+from duotrain.system.internal_errors import log_internal_error
 
 UNEXPECTED_PREFIX = "unexpected "
 TRANSIENT_PREFIX = "transient "

@@ -8,17 +8,17 @@ from typing import Annotated, Literal
 
 import msgspec
 
-from duotrain.commit.messages import LedgerMessage, PrintableText, escape_reason
 from duotrain.commit.record import Record
+from duotrain.commit.replication.messages import LedgerMessage, PrintableText, escape_reason
 from duotrain.commit.silo_head import SiloHead
 from duotrain.compatibility.positional_split import SplitHistory
 from duotrain.config.run_rules import SETUP_VERSION, SetupVersionNumber
 from duotrain.protocol.nodes import NodeId
 from duotrain.ring.prg import FINGERPRINT_BYTES, SEED_BYTES
-from duotrain.training.plan_history import PlanReport
+from duotrain.training.continued_runs.sealed_state import StateOrigin
+from duotrain.training.placement.plan_history import PlanReport
+from duotrain.training.placement.topology import CHUNK_ROW_COUNT
 from duotrain.training.schedule import Kind
-from duotrain.training.sealed_state import StateOrigin
-from duotrain.training.topology import CHUNK_ROW_COUNT
 
 NONCE_BYTES = 16
 """An attempt ID starts with the orchestrator's nonce. attempts.py derives the rest."""

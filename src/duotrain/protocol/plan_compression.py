@@ -19,12 +19,12 @@ from blake3 import blake3
 from msgspec.structs import replace
 
 from duotrain.commit.record import Record
-from duotrain.data.deferral import plan_step
+from duotrain.data.batching.deferral import plan_step
 from duotrain.errors import HaltError
 from duotrain.protocol.failures import ProtocolViolation
 from duotrain.protocol.messages import Announce, Attempt, CompactPlan, Release
 from duotrain.protocol.streaming import MAX_OPEN_ATTEMPT_COUNT
-from duotrain.training.run_layout import RunLayout
+from duotrain.training.placement.run_layout import RunLayout
 
 MAX_COMPRESSED_LAG_COUNT = 32
 """The plan of an older record would evict the batch totals that the current step's plan needs."""

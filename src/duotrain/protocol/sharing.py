@@ -11,7 +11,7 @@ from duotrain.protocol.messages import Attempt
 from duotrain.ring.prg import Seed, Stream
 from duotrain.ring.types import Words
 from duotrain.training.model import SILO_TERM_SUMS, SplitModel, Sum, SumPart
-from duotrain.training.shards import Shard, join_shards
+from duotrain.training.placement.shards import Shard, join_shards
 
 EXPORT_PART_WORD_COUNT = 2**19
 """A silo gets an export in parts of this size. The last one is shorter, and may be empty."""

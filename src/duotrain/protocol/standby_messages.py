@@ -1,4 +1,7 @@
-"""The messages of a server that has a standby coordinator. coordinator/terms.py has the rules."""
+"""The messages of a server that has a standby coordinator.
+
+coordinator/standby/terms.py has the rules.
+"""
 
 import math
 from typing import Annotated

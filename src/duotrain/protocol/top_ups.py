@@ -7,9 +7,9 @@ less than a step. journal/top-ups.md has the privacy argument.
 from duotrain.protocol.messages import Attempt
 from duotrain.ring.types import WORD_BYTES
 from duotrain.training.model import SplitModel
-from duotrain.training.plan_history import MIN_TOP_UP_SILO_COUNT, has_witness_quorum
+from duotrain.training.placement.plan_history import MIN_TOP_UP_SILO_COUNT, has_witness_quorum
+from duotrain.training.placement.run_layout import RunLayout
 from duotrain.training.row_memory import SLOW_CHUNK_ROW_COUNT
-from duotrain.training.run_layout import RunLayout
 
 MAX_ARCHIVE_BYTES = 2**27
 

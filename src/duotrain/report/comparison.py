@@ -6,7 +6,7 @@ from xml.etree.ElementTree import Element
 
 from duotrain.agent.run_list import RunInfo, read_run_list
 from duotrain.inspection.formatting import format_metric
-from duotrain.nn.metric_bounds import BOUND_NAMES
+from duotrain.nn.metrics.metric_bounds import BOUND_NAMES
 from duotrain.report.markup import create_note, create_table
 from duotrain.report.page import write_page
 

@@ -3,14 +3,14 @@
 from pathlib import Path
 from xml.etree.ElementTree import Element
 
-from duotrain.data.profile import (
+from duotrain.data.profiling.profile import (
     format_label_counts,
     format_number_profile,
     iterate_column_descriptions,
 )
 from duotrain.report.markup import create_element, create_note, create_table
-from duotrain.silo.table_digest import TableDigestFile
-from duotrain.training.silo_profile import PROFILE_FILE_NAME, read_silo_profile
+from duotrain.silo.state_files.table_digest import TableDigestFile
+from duotrain.training.silo_rows.silo_profile import PROFILE_FILE_NAME, read_silo_profile
 
 
 def create_profile_section(state_directory: Path, setup_hash: bytes) -> list[Element]:

@@ -8,24 +8,25 @@ from pathlib import Path
 from typing import Any
 from xml.etree.ElementTree import Element, tostring
 
-from duotrain.atomic_file import PUBLIC_MODE
+from duotrain.audit.evidence import has_evidence
+from duotrain.audit.log_audit import AuditResult, read_evidence
 from duotrain.audit.run_audit import audit_run
-from duotrain.commit.audit import AuditResult, read_evidence
-from duotrain.commit.evidence import has_evidence
+from duotrain.audit.summary import describe_audit_evidence
 from duotrain.commit.record import SERVER_NAMES
-from duotrain.inspection.formatting import describe_audit_evidence, format_metric
+from duotrain.inspection.formatting import format_metric
 from duotrain.inspection.status import RunStatus, get_party_status
 from duotrain.launcher.run_directory import RunDirectory
 from duotrain.model_file import read_result
 from duotrain.monitoring.status_files import PROGRESS_FILE, read_events, read_json_lines
-from duotrain.nn.metric_bounds import BOUND_NAMES
-from duotrain.output_file import replace_file
+from duotrain.nn.metrics.metric_bounds import BOUND_NAMES
 from duotrain.report.charts import Points, create_line_chart
 from duotrain.report.conclusion import create_conclusion, list_party_rows, list_run_identifiers
 from duotrain.report.data_profile import create_profile_section
 from duotrain.report.markup import create_element, create_note, create_table
 from duotrain.report.released_model import confirm_validations, describe_released_model
-from duotrain.silo.validation_log import VALIDATION_FILE_NAME
+from duotrain.silo.state_files.validation_log import VALIDATION_FILE_NAME
+from duotrain.storage.atomic_file import PUBLIC_MODE
+from duotrain.storage.output_file import replace_file
 from duotrain.training.bank_metrics import read_bank_metrics
 
 MAX_TABLE_ROWS = 40

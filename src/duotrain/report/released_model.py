@@ -4,12 +4,12 @@ from collections.abc import Sequence
 from pathlib import Path
 from typing import Any
 
+from duotrain.audit.evidence import Finding, NodeEvidence
 from duotrain.commit.chain import Entry
-from duotrain.commit.evidence import Finding, NodeEvidence
 from duotrain.errors import ConfigError
 from duotrain.model_file import MODEL_FILE_NAME, compute_model_digest, read_model
-from duotrain.silo.release_store import read_export_hash, read_verified_result
-from duotrain.silo.validation_log import VALIDATION_FILE_NAME
+from duotrain.silo.state_files.release_store import read_export_hash, read_verified_result
+from duotrain.silo.state_files.validation_log import VALIDATION_FILE_NAME
 
 _TITLE = "Released model"
 

@@ -6,7 +6,7 @@ from datetime import UTC, datetime, timedelta
 
 from duotrain.config.consortium import decode_certificate
 from duotrain.monitoring.monitor import Monitor
-from duotrain.net.pinned_certificates import select_credential
+from duotrain.net.identities.pinned_certificates import select_credential
 from duotrain.net.tls import read_expiry_time
 from duotrain.runtime.certificate_reload import refresh_certificates
 from duotrain.runtime.options import NodeOptions

@@ -16,8 +16,8 @@ import msgspec
 from duotrain.config.consortium import Consortium, Role, Server, Silo, load_consortium
 from duotrain.errors import ConfigError
 from duotrain.net.endpoint import Endpoint
-from duotrain.net.identity import reload_credentials
-from duotrain.net.pinned_certificates import PinnedCertificates
+from duotrain.net.identities.identity import reload_credentials
+from duotrain.net.identities.pinned_certificates import PinnedCertificates
 from duotrain.runtime.options import NodeOptions
 
 POLL_INTERVAL_SECONDS = 1.0

@@ -10,7 +10,7 @@ import math
 from collections.abc import Collection
 from dataclasses import dataclass
 
-from duotrain.net.access_link import AccessLink
+from duotrain.net.uplink.access_link import AccessLink
 from duotrain.runtime.ping_detector import PingDetector
 
 MIN_PROGRESS_BYTES = 512

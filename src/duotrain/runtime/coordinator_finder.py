@@ -5,7 +5,6 @@ import math
 from collections.abc import Awaitable, Callable
 from typing import Any
 
-from duotrain.concurrency import Notifier, run_first
 from duotrain.config.consortium import Address, Server
 from duotrain.net.connection import Connection
 from duotrain.net.endpoint import Endpoint
@@ -13,6 +12,7 @@ from duotrain.protocol.messages import BaseMessage
 from duotrain.protocol.standby_messages import CoordinatorRole, RoleHello, Vote
 from duotrain.ring.types import Words
 from duotrain.runtime.links import refuse_message
+from duotrain.system.concurrency import Notifier, run_first
 
 RECONNECTION_DELAY_SECONDS = 0.05
 VOTE_RETRY_SECONDS = 0.5

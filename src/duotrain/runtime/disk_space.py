@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Callable
 from typing import TypeVar
 
-from duotrain.commit.errors import DiskFullError
+from duotrain.errors import DiskFullError
 from duotrain.monitoring.monitor import Monitor
 
 DISK_RETRY_SECONDS = 1.0

@@ -12,18 +12,18 @@ from typing import NamedTuple
 
 import msgspec
 
-from duotrain.atomic_file import PRIVATE_MODE, open_replacement, sync_path
-from duotrain.commit.files import (
+from duotrain.config.run_table import RunId
+from duotrain.errors import ConfigError, quote_claim
+from duotrain.monitoring.monitor import Monitor
+from duotrain.protocol.messages import Attempt, FailedCheck
+from duotrain.storage.atomic_file import PRIVATE_MODE, open_replacement, sync_path
+from duotrain.storage.state_directory import (
     LOCK_FILE_NAME,
     DirectoryLock,
     add_checksum,
     read_checked_file,
     translate_os_errors,
 )
-from duotrain.config.run_table import RunId
-from duotrain.errors import ConfigError, quote_claim
-from duotrain.monitoring.monitor import Monitor
-from duotrain.protocol.messages import Attempt, FailedCheck
 from duotrain.training.passes import ROW_KINDS
 from duotrain.training.schedule import Kind
 

@@ -6,19 +6,19 @@ from collections.abc import AsyncIterator, Callable
 from typing import Any
 
 from duotrain.config.job_file import get_job_hash
-from duotrain.internal_errors import install_error_handlers
 from duotrain.monitoring.monitor import Monitor
-from duotrain.net.access_link import BYTES_PER_MBIT
 from duotrain.net.connection import Connection, MessageHandler
 from duotrain.net.endpoint import Endpoint
 from duotrain.net.liveness import REPLACEMENT_TIMEOUT_SECONDS, SERVER_PING_LIMITS
-from duotrain.nn.module_fingerprint import compute_module_fingerprint
+from duotrain.net.uplink.access_link import BYTES_PER_MBIT
+from duotrain.nn.pytorch.module_fingerprint import compute_module_fingerprint
 from duotrain.protocol.data_messages import Message
 from duotrain.protocol.messages import Ping, Pong
 from duotrain.ring.types import WORD_BYTES, Words
 from duotrain.runtime.certificate_reload import watch_certificates
 from duotrain.runtime.options import NodeOptions
 from duotrain.runtime.ping_detector import PingDetector
+from duotrain.system.internal_errors import install_error_handlers
 
 QUEUED_TABLE_COPY_COUNT = 5
 """A checkpoint has up to four copies of the sparse tables, and an export after it has one."""

@@ -5,8 +5,8 @@ from collections import defaultdict, deque
 from collections.abc import Hashable
 from typing import Any
 
-from duotrain.backlog import Backlog
 from duotrain.protocol.streaming import MAX_OPEN_ATTEMPT_COUNT
+from duotrain.system.backlog import Backlog
 
 MAX_OPEN_MAILBOXES = 16
 MAX_REMEMBERED_ATTEMPTS = 4 * MAX_OPEN_ATTEMPT_COUNT

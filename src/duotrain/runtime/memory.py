@@ -8,24 +8,24 @@ from collections.abc import Sequence
 
 from duotrain.config.job import get_output_width
 from duotrain.errors import ConfigError
-from duotrain.nn.module_fingerprint import list_factories
+from duotrain.nn.pytorch.module_fingerprint import list_factories
 from duotrain.protocol.streaming import MAX_BUFFER_BYTES, MAX_OPEN_ATTEMPT_COUNT
 from duotrain.protocol.top_ups import estimate_archive_bytes
-from duotrain.resources import read_memory_limits
 from duotrain.ring.types import WORD_BYTES
+from duotrain.system.resources import read_memory_limits
 from duotrain.training.model import SplitModel
+from duotrain.training.placement.topology import (
+    CHUNK_WINDOW,
+    MAX_ROUTE_COUNT,
+    ROUTE_ROW_COUNT,
+    list_chunk_row_counts,
+)
 from duotrain.training.row_memory import (
     LOAD_IMBALANCE,
     estimate_row_bytes,
     get_min_route_row_count,
     get_row_budget,
     plan_chunks,
-)
-from duotrain.training.topology import (
-    CHUNK_WINDOW,
-    MAX_ROUTE_COUNT,
-    ROUTE_ROW_COUNT,
-    list_chunk_row_counts,
 )
 
 PROCESS_BYTES = 44 * 10**6

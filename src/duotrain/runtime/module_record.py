@@ -2,13 +2,13 @@
 
 from pathlib import Path
 
-from duotrain.commit.files import add_checksum, read_checked_file, translate_os_errors
 from duotrain.commit.ledger import Ledger
 from duotrain.commit.record import get_setup_version
 from duotrain.config.job import Job
 from duotrain.errors import ConfigError
-from duotrain.nn.module_fingerprint import compute_module_fingerprint, list_factories
-from duotrain.output_file import replace_file
+from duotrain.nn.pytorch.module_fingerprint import compute_module_fingerprint, list_factories
+from duotrain.storage.output_file import replace_file
+from duotrain.storage.state_directory import add_checksum, read_checked_file, translate_os_errors
 
 MODULE_FINGERPRINT_FILE_NAME = "module-fingerprint"
 

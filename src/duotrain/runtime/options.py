@@ -8,7 +8,7 @@ from duotrain.config.consortium import Address, Consortium
 from duotrain.config.job import Job
 from duotrain.config.run_rules import RunRules
 from duotrain.net.endpoint import Endpoint
-from duotrain.net.identity import Identity
+from duotrain.net.identities.identity import Identity
 from duotrain.training.model import SplitModel
 
 CACHE_DIRECTORY_NAME = "cache"

@@ -7,9 +7,9 @@ from pathlib import Path
 
 import msgspec
 
-from duotrain.atomic_file import sync_path
-from duotrain.commit.files import add_checksum, read_checked_file
 from duotrain.protocol.messages import RunEnded
+from duotrain.storage.atomic_file import sync_path
+from duotrain.storage.state_directory import add_checksum, read_checked_file
 
 RUN_END_FILE_NAME = "finished.v1"
 POLL_SECONDS = 0.1

@@ -5,10 +5,10 @@ from typing import Generic, TypeVar
 
 import msgspec
 
-from duotrain.commit.files import add_checksum, read_checked_file, translate_os_errors
 from duotrain.config.job_file import get_job_hash
-from duotrain.output_file import replace_file
 from duotrain.runtime.options import NodeOptions
+from duotrain.storage.output_file import replace_file
+from duotrain.storage.state_directory import add_checksum, read_checked_file, translate_os_errors
 
 Value = TypeVar("Value")
 

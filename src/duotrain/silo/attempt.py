@@ -11,12 +11,11 @@ import numpy as np
 from blake3 import blake3
 
 from duotrain.commit.fingerprints import FingerprintLog
-from duotrain.concurrency import Notifier
 from duotrain.errors import HaltError
-from duotrain.net.access_link import BYTES_PER_MBIT
 from duotrain.net.connection import Connection
-from duotrain.nn.metrics import compute_metrics
-from duotrain.nn.sub_bins import count_sub_bins, refine_summary
+from duotrain.net.uplink.access_link import BYTES_PER_MBIT
+from duotrain.nn.metrics.sub_bins import count_sub_bins, refine_summary
+from duotrain.nn.metrics.summary import compute_metrics
 from duotrain.protocol import messages
 from duotrain.protocol.attempts import (
     AttemptRules,
@@ -50,14 +49,18 @@ from duotrain.silo.executor.group import ExecutorGroup
 from duotrain.silo.executor.messages import Prepare, Start, TaskInput
 from duotrain.silo.follower import SiloFollower
 from duotrain.silo.metrics_encryption import encrypt_metrics
-from duotrain.silo.narrow_terms import NarrowTermCheck
-from duotrain.silo.plan_writer import PlanWriter
-from duotrain.silo.released_sums import ReleasedSums
-from duotrain.silo.sum_window import SumWindow
-from duotrain.silo.term_sharing import TermSharing
-from duotrain.silo.validation_sums import receive_summary
+from duotrain.silo.state_files.plan_writer import PlanWriter
+from duotrain.silo.sums.narrow_terms import NarrowTermCheck
+from duotrain.silo.sums.released_sums import ReleasedSums
+from duotrain.silo.sums.sum_window import SumWindow
+from duotrain.silo.sums.term_sharing import TermSharing
+from duotrain.silo.sums.validation_sums import receive_summary
+from duotrain.system.concurrency import Notifier
+from duotrain.training.continued_runs.sealed_state import get_attempt_origin
 from duotrain.training.model import SILO_TERM_SUMS, SplitModel, Sum
-from duotrain.training.plan_history import PLAN_REFUSAL, PlanHistory
+from duotrain.training.placement.plan_history import PLAN_REFUSAL, PlanHistory
+from duotrain.training.placement.run_layout import RunLayout
+from duotrain.training.placement.topology import Topology, split_evenly
 from duotrain.training.programs import (
     DealerInput,
     compute_silo_squares,
@@ -65,10 +68,7 @@ from duotrain.training.programs import (
     list_parameter_tasks,
 )
 from duotrain.training.row_memory import plan_chunks
-from duotrain.training.run_layout import RunLayout
-from duotrain.training.sealed_state import get_attempt_origin
-from duotrain.training.silo_data import SiloData
-from duotrain.training.topology import Topology, split_evenly
+from duotrain.training.silo_rows.silo_data import SiloData
 
 MAX_BLOCKING_WORD_COUNT = 2**21
 """A checkpoint or an export with more words is sent over many iterations of the event loop."""

@@ -7,7 +7,7 @@ compete with all silos' activations and with the update's rounds at the servers'
 import asyncio
 from collections import deque
 
-from duotrain.net.access_link import AccessLink
+from duotrain.net.uplink.access_link import AccessLink
 
 MAX_BYTES_PER_SECOND = 125e6
 DEALING_SECONDS = 0.02

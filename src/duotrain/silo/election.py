@@ -2,9 +2,9 @@
 
 import contextlib
 
-from duotrain.commit.errors import DiskFullError
 from duotrain.commit.record import SERVER_NAMES
 from duotrain.commit.silo_head import SiloHeadStore
+from duotrain.errors import DiskFullError
 from duotrain.net.endpoint import Endpoint
 from duotrain.protocol.standby_messages import CoordinatorRole, Vote
 from duotrain.runtime.coordinator_finder import CoordinatorFinder

@@ -5,7 +5,7 @@ import contextlib
 import logging
 from collections.abc import Callable
 
-from duotrain.commit.errors import DiskFullError
+from duotrain.errors import DiskFullError
 from duotrain.model_file import MODEL_FILE_NAME, compute_model_digest, read_model
 from duotrain.silo.attempt import SiloContext
 from duotrain.training.bank_metrics import BankEvaluation, write_bank_metrics

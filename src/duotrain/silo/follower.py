@@ -7,7 +7,6 @@ from typing import NamedTuple
 
 import numpy as np
 
-from duotrain.commit.errors import DiskFullError
 from duotrain.commit.record import (
     EMPTY_CHAIN_HASH,
     TAGGED_ATTEMPT_BYTES,
@@ -19,8 +18,8 @@ from duotrain.commit.record import (
 from duotrain.commit.silo_head import SiloHeadStore
 from duotrain.config.job_file import get_job_hash
 from duotrain.config.run_rules import RunRules
-from duotrain.errors import HaltError
-from duotrain.nn.metrics import compute_metrics
+from duotrain.errors import DiskFullError, HaltError
+from duotrain.nn.metrics.summary import compute_metrics
 from duotrain.protocol import messages
 from duotrain.protocol.export_seal import create_export_seal
 from duotrain.protocol.failures import ProtocolViolation
@@ -32,10 +31,10 @@ from duotrain.ring.types import Words
 from duotrain.runtime.options import NodeOptions
 from duotrain.runtime.run_end import RunEndFile
 from duotrain.silo.metrics_encryption import decrypt_metrics
-from duotrain.silo.release_store import ReleaseStore, read_verified_result
-from duotrain.silo.released_sums import MaskedSum
-from duotrain.silo.snapshots import SnapshotStore
-from duotrain.silo.validation_log import ValidationLog
+from duotrain.silo.state_files.release_store import ReleaseStore, read_verified_result
+from duotrain.silo.state_files.snapshots import SnapshotStore
+from duotrain.silo.state_files.validation_log import ValidationLog
+from duotrain.silo.sums.released_sums import MaskedSum
 from duotrain.training.model import SplitModel, Sum
 from duotrain.training.silo_state import SiloState
 from duotrain.training.sum_encoding import get_released_encoding

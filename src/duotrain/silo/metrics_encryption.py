@@ -8,7 +8,7 @@ import msgspec
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
-from duotrain.nn.metric_bounds import BOUND_NAMES, RANKING_METRIC_NAMES
+from duotrain.nn.metrics.metric_bounds import BOUND_NAMES, RANKING_METRIC_NAMES
 from duotrain.protocol.messages import ENCRYPTED_METRICS_BYTES
 from duotrain.ring.prg import Seed
 

@@ -17,17 +17,9 @@ import msgspec
 from duotrain.commit.fingerprints import FingerprintLog
 from duotrain.commit.silo_head import SiloDisk, SiloHeadStore
 from duotrain.compatibility.positional_split import list_holdout_warnings
-from duotrain.concurrency import (
-    Notifier,
-    create_thread_pool,
-    run_all,
-    run_first,
-    run_in_daemon_thread,
-)
 from duotrain.config.job_file import get_job_hash
 from duotrain.config.run_rules import SETUP_VERSION
 from duotrain.errors import DataError, HaltError, RangeError, StorageError, quote_claim
-from duotrain.exit_status import is_transient_error
 from duotrain.model_file import resolve_run_rules
 from duotrain.monitoring.monitor import Monitor
 from duotrain.monitoring.wait_report import SiloStatus, publish_disk_fault, replace_unknown_names
@@ -67,27 +59,35 @@ from duotrain.silo.executor.messages import (
 )
 from duotrain.silo.final_metrics import needs_final_metrics, store_final_metrics
 from duotrain.silo.follower import SiloFollower
-from duotrain.silo.head_sync import sync_heads
-from duotrain.silo.narrow_terms import NarrowTermCheck
-from duotrain.silo.plan_writer import PlanWriter
-from duotrain.silo.profile_log import ProfileLog
 from duotrain.silo.range_checks import CheckOpener
 from duotrain.silo.release_reader import ReleaseReader
-from duotrain.silo.released_sums import ReleasedSums
 from duotrain.silo.session_configs import check_session_configs, get_table_counts
 from duotrain.silo.setup_version import (
     OtherSetupVersion,
     run_with_setup_version,
     select_previous_version,
 )
+from duotrain.silo.state_files.head_sync import sync_heads
+from duotrain.silo.state_files.plan_writer import PlanWriter
+from duotrain.silo.state_files.profile_log import ProfileLog
+from duotrain.silo.state_files.table_digest import TableDigestFile, compute_table_digest
 from duotrain.silo.streamed_attempt import StreamedAttempt
-from duotrain.silo.table_digest import TableDigestFile, compute_table_digest
-from duotrain.silo.validation_sums import SUMMARY_KEY
-from duotrain.training.plan_history import PlanHistory
-from duotrain.training.silo_data import DataSummary
+from duotrain.silo.sums.narrow_terms import NarrowTermCheck
+from duotrain.silo.sums.released_sums import ReleasedSums
+from duotrain.silo.sums.validation_sums import SUMMARY_KEY
+from duotrain.system.concurrency import (
+    Notifier,
+    create_thread_pool,
+    run_all,
+    run_first,
+    run_in_daemon_thread,
+)
+from duotrain.system.exit_status import is_transient_error
+from duotrain.training.continued_runs.warm_start import check_output_directories
+from duotrain.training.placement.plan_history import PlanHistory
+from duotrain.training.placement.topology import is_remote
+from duotrain.training.silo_rows.silo_data import DataSummary
 from duotrain.training.sum_encoding import choose_sum_bit_count
-from duotrain.training.topology import is_remote
-from duotrain.training.warm_start import check_output_directories
 
 
 async def run_silo(

@@ -8,7 +8,6 @@ from typing import Any
 import numpy as np
 
 from duotrain.commit.record import Record
-from duotrain.concurrency import Notifier
 from duotrain.errors import HaltError
 from duotrain.net.connection import Connection
 from duotrain.protocol import messages
@@ -17,8 +16,9 @@ from duotrain.protocol.sharing import EXPORT_PART_WORD_COUNT
 from duotrain.ring.lazy_words import LazyWords
 from duotrain.ring.types import Words
 from duotrain.runtime.mailbox import Mailbox
-from duotrain.silo.released_sums import ReleasedSums
-from duotrain.silo.word_file import WordFile
+from duotrain.silo.state_files.word_file import WordFile
+from duotrain.silo.sums.released_sums import ReleasedSums
+from duotrain.system.concurrency import Notifier
 
 SUM_TIMEOUT_SECONDS = 2.0
 """The workers sent a step's sum before its commit, so only a slow or lost link delays it."""

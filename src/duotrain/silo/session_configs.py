@@ -6,8 +6,8 @@ from duotrain.errors import ConfigError
 from duotrain.protocol.failures import ProtocolViolation
 from duotrain.protocol.messages import SessionConfig
 from duotrain.silo.executor.messages import ExecutorSettings
-from duotrain.training.run_layout import RunLayout
-from duotrain.training.silo_data import DataSummary
+from duotrain.training.placement.run_layout import RunLayout
+from duotrain.training.silo_rows.silo_data import DataSummary
 
 
 def get_table_counts(source: SessionConfig | RunLayout) -> tuple[list[int], list[int]]:

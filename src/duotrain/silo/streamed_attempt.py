@@ -8,7 +8,6 @@ import asyncio
 from collections.abc import Sequence
 from typing import NoReturn
 
-from duotrain.concurrency import run_first
 from duotrain.errors import RangeError
 from duotrain.net.connection import Connection
 from duotrain.protocol.attempts import check_succession, get_chain_head
@@ -16,6 +15,7 @@ from duotrain.protocol.messages import Attempt
 from duotrain.protocol.streaming import may_precede_parent
 from duotrain.silo.attempt import SiloAttempt, SiloContext
 from duotrain.silo.executor.messages import RangeExceeded, UploadSent
+from duotrain.system.concurrency import run_first
 
 ARRIVAL_POLL_SECONDS = 0.01
 MAX_UNACKNOWLEDGED_BYTES = 2**16

@@ -17,13 +17,13 @@ from duotrain.config.job import DataSpec, Job, LinearSpec, ModelSpec, MseSpec, T
 from duotrain.errors import ConfigError, DataError
 from duotrain.model_file import MODEL_FILE_NAME, Model, compute_model_digest, read_model
 from duotrain.nn.losses import standardize_targets
-from duotrain.nn.metric_bounds import RANKING_METRIC_NAMES
-from duotrain.nn.metrics import average_classes, compute_metrics, summarize_scores
-from duotrain.output_file import replace_file
+from duotrain.nn.metrics.metric_bounds import RANKING_METRIC_NAMES
+from duotrain.nn.metrics.summary import average_classes, compute_metrics, summarize_scores
 from duotrain.ring.types import Floats, Words
+from duotrain.storage.output_file import replace_file
 from duotrain.training.model import SplitModel
 from duotrain.training.released_scores import ReleasedScores, build_exact_curve
-from duotrain.training.silo_data import SiloData
+from duotrain.training.silo_rows.silo_data import SiloData
 
 BANK_METRICS_FILE_NAME = "bank-metrics.json"
 
@@ -135,7 +135,7 @@ class BankEvaluation:
 
 def _iterate_column(job: Job, data: SiloData, name: str, indexes: Words) -> Iterator[Floats]:
     """Yield the parts of a number column at the ascending `indexes`, with NaN for null."""
-    from duotrain.data.reader import read_values
+    from duotrain.data.readers.reader import read_values
 
     column_job = Job(
         data=DataSpec(job.data.label, (name,)),

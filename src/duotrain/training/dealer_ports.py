@@ -9,8 +9,8 @@ from duotrain.mpc.lazy_array import LazyArray, LazyView, evaluate_part
 from duotrain.mpc.tensors import DealerMasked, Secret, Shared
 from duotrain.ring.types import Words
 from duotrain.training.model import SplitModel, Sum
+from duotrain.training.placement.shards import Shard
 from duotrain.training.programs import Input, Intermediate, Output
-from duotrain.training.shards import Shard
 
 DrawMask = Callable[[int, Shard | None], Words]
 """Returns the whole mask on a row of the published weights, or on one shard of it."""

@@ -1,14 +1,14 @@
-"""The two sides of a chunk of rows for the layers of nn/fused_layers.py. See step.py."""
+"""The two sides of a chunk of rows for the layers of nn/server/fused_layers.py. See step.py."""
 
 import numpy as np
 
 from duotrain.errors import RangeError
 from duotrain.mpc.engine import Engine, Owner, T
-from duotrain.nn.fused_layers import FusedLayers
 from duotrain.nn.layers import Tape
+from duotrain.nn.server.fused_layers import FusedLayers
 from duotrain.ring.types import Words
 from duotrain.training.model import SplitModel, Sum
-from duotrain.training.silo_data import Chunk
+from duotrain.training.silo_rows.silo_data import Chunk
 from duotrain.training.step import RowPort, encode_loss_gradient
 
 

@@ -6,8 +6,8 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from duotrain.config.job import Job, SgdSpec
-from duotrain.nn.fused_layers import fuse_layers
-from duotrain.nn.metrics import (
+from duotrain.nn.metrics.sub_bins import get_sub_bin_sum_size
+from duotrain.nn.metrics.summary import (
     NUMERATOR_COUNT,
     count_refined_classes,
     get_reduced_size,
@@ -17,17 +17,21 @@ from duotrain.nn.metrics import (
 from duotrain.nn.optimizers.clipping import GradientClipper
 from duotrain.nn.optimizers.server import WEIGHT_ROW_COUNT
 from duotrain.nn.optimizers.silo import SiloOptimizer
-from duotrain.nn.server_model import RangeCheck, ServerModel
-from duotrain.nn.shared_loss import MATERIAL_BYTES_PER_ROW, SharedLossSpec, create_shared_loss
+from duotrain.nn.server.fused_layers import fuse_layers
+from duotrain.nn.server.server_model import RangeCheck, ServerModel
+from duotrain.nn.server.shared_loss import (
+    MATERIAL_BYTES_PER_ROW,
+    SharedLossSpec,
+    create_shared_loss,
+)
 from duotrain.nn.silo_model import create_silo_model
-from duotrain.nn.sub_bins import get_sub_bin_sum_size
 from duotrain.ring.types import Words
 from duotrain.ring.wire import FULL_RING, Ring
 from duotrain.training.best_validation import count_best_rows, count_header_words
+from duotrain.training.placement.shards import count_parts, create_shards
+from duotrain.training.placement.topology import Topology, split_evenly
 from duotrain.training.setup_results import count_setup_words
-from duotrain.training.shards import count_parts, create_shards
 from duotrain.training.table_slices import Rotation, TableSlices
-from duotrain.training.topology import Topology, split_evenly
 
 MIN_SHARD_SIZE = 8_000
 MIN_ADAM_SHARD_SIZE = 4_200  # Adam costs several times as much per parameter as SGD.

@@ -9,7 +9,7 @@ from duotrain.ring.types import Words
 from duotrain.training.fused_step import own_fused_rows, train_fused_rows
 from duotrain.training.model import SplitModel
 from duotrain.training.private_step import own_private_rows, train_private_rows
-from duotrain.training.silo_data import Chunk
+from duotrain.training.silo_rows.silo_data import Chunk
 from duotrain.training.step import RowPort, own_training_rows, train_rows
 from duotrain.training.validation import (
     own_private_validation_rows,

@@ -7,10 +7,10 @@ import numpy as np
 
 from duotrain.mpc.engine import Engine, Owner, T
 from duotrain.nn.layers import Tape, backward_layers, forward_layers
-from duotrain.nn.shared_loss import SharedLoss
+from duotrain.nn.server.shared_loss import SharedLoss
 from duotrain.ring.types import Words
 from duotrain.training.model import SplitModel, Sum
-from duotrain.training.silo_data import Chunk
+from duotrain.training.silo_rows.silo_data import Chunk
 from duotrain.training.step import RowPort, compute_weight_gradients, draw_dither
 
 

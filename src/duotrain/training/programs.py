@@ -13,11 +13,11 @@ import numpy as np
 from duotrain.config.job import SgdSpec
 from duotrain.errors import RangeError
 from duotrain.mpc.engine import Engine, Shape, T
-from duotrain.nn.metrics import get_limb_layout
+from duotrain.nn.metrics.reduced_summary import reduce_histogram
+from duotrain.nn.metrics.sub_bins import reduce_sub_bins
+from duotrain.nn.metrics.summary import get_limb_layout
 from duotrain.nn.optimizers.clipping import GradientClipper
 from duotrain.nn.optimizers.server import WEIGHT_ROW_COUNT, PartialUpdate
-from duotrain.nn.reduced_summary import reduce_histogram
-from duotrain.nn.sub_bins import reduce_sub_bins
 from duotrain.ring.types import Words
 from duotrain.training.best_validation import is_selection_due, select_best_rows
 from duotrain.training.model import SplitModel, Sum

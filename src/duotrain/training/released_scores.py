@@ -13,11 +13,15 @@ from duotrain.config.job import CrossEntropySpec
 from duotrain.model_file import Model
 from duotrain.mpc.plain import PlainEngine, run_immediately
 from duotrain.nn.float_model import FloatModel
-from duotrain.nn.histograms import RankingCurve, build_ranking_curve
 from duotrain.nn.layers import Tape, forward_layers
 from duotrain.nn.losses import compute_scores
-from duotrain.nn.metric_bounds import RANKING_METRIC_NAMES, compute_logit_margins, get_bound_names
-from duotrain.nn.metrics import (
+from duotrain.nn.metrics.histograms import RankingCurve, build_ranking_curve
+from duotrain.nn.metrics.metric_bounds import (
+    RANKING_METRIC_NAMES,
+    compute_logit_margins,
+    get_bound_names,
+)
+from duotrain.nn.metrics.summary import (
     average_classes,
     compute_metrics,
     get_summary_size,
@@ -28,7 +32,7 @@ from duotrain.nn.silo_limits import ACTIVATION_FRACTION_BITS
 from duotrain.ring.fixed import decode_fixed
 from duotrain.ring.types import Floats
 from duotrain.training.model import SplitModel
-from duotrain.training.silo_data import Chunk
+from duotrain.training.silo_rows.silo_data import Chunk
 
 LOGIT_ERROR_NAME = "max_logit_error"
 EXCESS_COUNT_NAME = "outside_margin_count"

@@ -7,11 +7,11 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from duotrain.config.job import LinearSpec
-from duotrain.nn.module_fingerprint import list_factories
-from duotrain.nn.shared_metrics import WORDS_PER_ROW
+from duotrain.nn.metrics.shared_metrics import WORDS_PER_ROW
+from duotrain.nn.pytorch.module_fingerprint import list_factories
 from duotrain.ring.types import WORD_BYTES
 from duotrain.training.model import SplitModel
-from duotrain.training.topology import CHUNK_ROW_COUNT, CHUNK_WINDOW, Topology
+from duotrain.training.placement.topology import CHUNK_ROW_COUNT, CHUNK_WINDOW, Topology
 
 WORDS_PER_INPUT, WORDS_PER_UNIT = 2, 7
 """Fitted to a worker's memory in forward passes; see journal/bugs/validation-memory.md."""

@@ -36,7 +36,7 @@ from duotrain.errors import ConfigError
 from duotrain.mpc.engine import Engine, T
 from duotrain.ring.types import Words
 from duotrain.training.setup_sums import normalize_moments
-from duotrain.training.silo_data import DataSummary
+from duotrain.training.silo_rows.silo_data import DataSummary
 
 # A sum of flags is below 2 to this power.
 _FLAG_SUM_BITS = 28

@@ -20,36 +20,36 @@ from duotrain.model_file import (
     read_split_history,
     write_outputs,
 )
-from duotrain.nn.early_stopping import create_early_stopping_state, update_early_stopping
-from duotrain.nn.metrics import compute_metrics
+from duotrain.nn.metrics.early_stopping import create_early_stopping_state, update_early_stopping
+from duotrain.nn.metrics.summary import compute_metrics
 from duotrain.nn.optimizers.server import WEIGHT_ROW_COUNT
 from duotrain.nn.pytorch.inspection import find_module_refusal
 from duotrain.ring.lazy_words import LazyWords, iterate_spans
 from duotrain.ring.types import Floats, Words
 from duotrain.training.best_validation import Candidate, count_best_rows
-from duotrain.training.continuation import (
+from duotrain.training.continued_runs.continuation import (
     Continuation,
     encode_training_state,
     find_roster_refusal,
     read_continuation,
 )
+from duotrain.training.continued_runs.sealed_state import NO_SEAL, Seal
+from duotrain.training.continued_runs.warm_start import (
+    complete_statistics,
+    find_holdout_refusal,
+    find_model_difference,
+    read_warm_start,
+)
 from duotrain.training.model import STOPPING_WORDS, SplitModel
-from duotrain.training.run_layout import RunLayout
-from duotrain.training.sealed_state import NO_SEAL, Seal
+from duotrain.training.placement.run_layout import RunLayout
 from duotrain.training.setup_results import (
     check_unchanged_keys,
     create_setup_term,
     decode_statistics,
     decode_weight_totals,
 )
-from duotrain.training.silo_data import DataSummary
+from duotrain.training.silo_rows.silo_data import DataSummary
 from duotrain.training.sparse_tables import SparseTables, TableUpdate
-from duotrain.training.warm_start import (
-    complete_statistics,
-    find_holdout_refusal,
-    find_model_difference,
-    read_warm_start,
-)
 
 WHOLE_TABLES = slice(None)
 

@@ -24,7 +24,7 @@ from duotrain.ring.fixed import decode_fixed
 from duotrain.ring.keyed import derive_key, draw_row_uniforms
 from duotrain.ring.types import Floats, Words
 from duotrain.training.model import SplitModel, Sum
-from duotrain.training.silo_data import Chunk
+from duotrain.training.silo_rows.silo_data import Chunk
 
 
 class RowPort(Protocol[T]):

@@ -18,8 +18,8 @@ from duotrain.ring.wire import FULL_RING, Ring
 from duotrain.training.dealer_ports import DealerRowPort
 from duotrain.training.model import SILO_TERM_SUMS, SplitModel, Sum
 from duotrain.training.passes import get_row_pass
+from duotrain.training.placement.topology import CHUNK_ROW_COUNT
 from duotrain.training.programs import TaskContext, run_shard
-from duotrain.training.topology import CHUNK_ROW_COUNT
 
 
 @dataclass

@@ -7,13 +7,13 @@ import functools
 
 from duotrain.mpc.engine import Engine, Owner, T
 from duotrain.nn.layers import Tape, forward_layers
-from duotrain.nn.metrics import get_sums_size, summarize_labels, summarize_scores
-from duotrain.nn.shared_metrics import SharedMetrics
+from duotrain.nn.metrics.shared_metrics import SharedMetrics
+from duotrain.nn.metrics.summary import get_sums_size, summarize_labels, summarize_scores
 from duotrain.nn.silo_limits import ACTIVATION_FRACTION_BITS
 from duotrain.ring.fixed import decode_fixed
 from duotrain.ring.types import Words
 from duotrain.training.model import SplitModel, Sum
-from duotrain.training.silo_data import Chunk
+from duotrain.training.silo_rows.silo_data import Chunk
 from duotrain.training.step import RowPort, forward_rows
 
 

@@ -8,10 +8,8 @@ from typing import Any
 
 import msgspec
 
-from duotrain.commit.files import translate_os_errors
 from duotrain.commit.record import get_setup_version, is_in_roster
 from duotrain.commit.silo_head import HeadSlot, read_current_slot
-from duotrain.concurrency import discard_futures, run_first, run_in_daemon_thread
 from duotrain.config.job_file import get_job_hash
 from duotrain.errors import ConfigError, DataError, HaltError, RangeError
 from duotrain.model_file import (
@@ -23,15 +21,17 @@ from duotrain.model_file import (
 from duotrain.monitoring.monitor import Monitor
 from duotrain.net.endpoint import Endpoint
 from duotrain.net.errors import ConnectionClosed
-from duotrain.net.pinned_certificates import select_credential
+from duotrain.net.identities.pinned_certificates import select_credential
 from duotrain.protocol.release_policy import SHARING_OPTION
 from duotrain.runtime.certificate_reload import refresh_certificates
 from duotrain.runtime.links import open_endpoint
 from duotrain.runtime.options import CACHE_DIRECTORY_NAME, NodeOptions
 from duotrain.runtime.run_end import has_ended_at, wait_until_idle
-from duotrain.silo.table_digest import compute_table_digest
-from duotrain.training.plain_rows import create_central_model
-from duotrain.training.silo_data import SiloData
+from duotrain.silo.state_files.table_digest import compute_table_digest
+from duotrain.storage.state_directory import translate_os_errors
+from duotrain.system.concurrency import discard_futures, run_first, run_in_daemon_thread
+from duotrain.training.central.plain_rows import create_central_model
+from duotrain.training.silo_rows.silo_data import SiloData
 from duotrain.training.silo_state import SiloState
 from duotrain.verification import messages
 from duotrain.verification.chain import Chain, fetch_chain

@@ -7,8 +7,8 @@ from itertools import compress
 from pathlib import Path
 
 from duotrain.config.job import Job
+from duotrain.data.preparation.table import scan_table
 from duotrain.data.statistics import ALL_NULL_STD
-from duotrain.data.table import scan_table
 from duotrain.errors import DataError, HaltError
 from duotrain.model_file import MODEL_FILE_NAME, Model
 

@@ -11,7 +11,7 @@ import msgspec
 from duotrain.protocol import messages
 from duotrain.protocol.messages import BaseMessage
 from duotrain.ring.prg import SEED_BYTES
-from duotrain.training.sealed_state import NO_SEAL, Seal
+from duotrain.training.continued_runs.sealed_state import NO_SEAL, Seal
 
 Key = Annotated[bytes, msgspec.Meta(min_length=SEED_BYTES, max_length=SEED_BYTES)]
 Count = Annotated[int, msgspec.Meta(ge=0, lt=2**40)]

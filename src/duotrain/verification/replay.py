@@ -19,10 +19,15 @@ from duotrain.model_file import (
     read_result,
 )
 from duotrain.mpc.plain import run_immediately
-from duotrain.reference import MAX_THREAD_COUNT, CentralRun, RemoteSilos, follow_schedule
-from duotrain.resources import get_core_count
-from duotrain.training.row_pool import RowPool, choose_process_count
-from duotrain.training.silo_data import SiloData
+from duotrain.reference.fixed_point import (
+    MAX_THREAD_COUNT,
+    CentralRun,
+    RemoteSilos,
+    follow_schedule,
+)
+from duotrain.system.resources import get_core_count
+from duotrain.training.central.row_pool import RowPool, choose_process_count
+from duotrain.training.silo_rows.silo_data import SiloData
 from duotrain.verification.chain import Chain
 from duotrain.verification.comparison import find_differing_columns
 from duotrain.verification.sealed_states import SealedStates

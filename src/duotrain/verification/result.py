@@ -7,10 +7,10 @@ from typing import Any, Literal
 
 import msgspec
 
-from duotrain.commit.files import translate_os_errors
-from duotrain.net.identity import Credential
-from duotrain.net.signatures import sign_message, verify_signature
-from duotrain.output_file import replace_file
+from duotrain.net.identities.identity import Credential
+from duotrain.net.identities.signatures import sign_message, verify_signature
+from duotrain.storage.output_file import replace_file
+from duotrain.storage.state_directory import translate_os_errors
 
 VERIFY_OPTION = "--verify"
 START_HINT = f"every party must run with {VERIFY_OPTION}"

@@ -14,9 +14,9 @@ from duotrain.model_file import CONTINUATION_FILE_NAME, read_model, read_trainin
 from duotrain.nn.optimizers.server import WEIGHT_ROW_COUNT
 from duotrain.protocol.export_seal import create_export_seal
 from duotrain.ring.prg import Seed
-from duotrain.training.continuation import decode_seal
+from duotrain.training.continued_runs.continuation import decode_seal
+from duotrain.training.continued_runs.sealed_state import NO_SEAL, Seal, StateOrigin, seal_slots
 from duotrain.training.model import SplitModel
-from duotrain.training.sealed_state import NO_SEAL, Seal, StateOrigin, seal_slots
 from duotrain.verification.chain import Chain
 from duotrain.verification.messages import Seals
 

@@ -9,7 +9,6 @@ from typing import Any
 
 from blake3 import blake3
 
-from duotrain.concurrency import Notifier, run_first, run_in_daemon_thread
 from duotrain.errors import HaltError, StorageError, quote_claim
 from duotrain.inspection.formatting import format_names
 from duotrain.monitoring.monitor import Monitor
@@ -20,6 +19,7 @@ from duotrain.ring.prg import Seed
 from duotrain.ring.types import Words
 from duotrain.runtime.links import ExclusiveLink, open_endpoint, refuse_message
 from duotrain.runtime.options import NodeOptions
+from duotrain.system.concurrency import Notifier, run_first, run_in_daemon_thread
 from duotrain.verification import messages
 from duotrain.verification.chain import read_encoded_records, send_chain
 from duotrain.verification.result import START_HINT, VERIFY_OPTION

@@ -5,7 +5,6 @@ import secrets
 from collections.abc import Callable, Sequence
 from typing import Any, TypeVar
 
-from duotrain.concurrency import run_all, run_first
 from duotrain.config.consortium import Consortium, Server
 from duotrain.errors import HaltError, quote_claim
 from duotrain.net.connection import Connection
@@ -14,6 +13,7 @@ from duotrain.net.errors import ConnectionClosed
 from duotrain.protocol.messages import Finish, Ping, Pong
 from duotrain.ring.prg import SEED_BYTES, Seed
 from duotrain.ring.types import Words
+from duotrain.system.concurrency import run_all, run_first
 from duotrain.verification import messages
 from duotrain.verification.tags import TaggedSum, derive_attempt_key
 

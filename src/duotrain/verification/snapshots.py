@@ -6,13 +6,12 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
-from duotrain.commit.errors import DiskFullError
-from duotrain.commit.files import add_checksum, remove_checksum, translate_os_errors
 from duotrain.config.job import Job
-from duotrain.errors import StorageError
-from duotrain.output_file import replace_file
-from duotrain.reference import RunSnapshot
+from duotrain.errors import DiskFullError, StorageError
+from duotrain.reference.fixed_point import RunSnapshot
 from duotrain.ring.types import Words
+from duotrain.storage.output_file import replace_file
+from duotrain.storage.state_directory import add_checksum, remove_checksum, translate_os_errors
 from duotrain.training.schedule import ChainHead
 
 MAX_INTERVAL_STEPS = 25

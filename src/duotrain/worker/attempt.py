@@ -1,6 +1,6 @@
 """A worker's part of one attempt: its row tasks, its parameter tasks and its sums."""
 
-from duotrain.concurrency import run_all
+from duotrain.system.concurrency import run_all
 from duotrain.training.programs import list_parameter_tasks
 from duotrain.worker.parameter_tasks import ParameterTaskRunner
 from duotrain.worker.row_tasks import RowTasks

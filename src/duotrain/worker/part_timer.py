@@ -8,7 +8,7 @@ complete, so the workers need no message for this. See journal/continental-trace
 import asyncio
 import math
 
-from duotrain.net.access_link import LinkRates
+from duotrain.net.uplink.access_link import LinkRates
 
 DOWNLOAD_GAIN = 1.25
 """Parts leave this much faster than the measured rate, so that a low estimate delays none."""

@@ -9,15 +9,14 @@ import functools
 from typing import Any
 
 from duotrain.commit.fingerprints import FingerprintLog
-from duotrain.concurrency import run_first
 from duotrain.config.consortium import Server
 from duotrain.config.job_file import get_job_hash
 from duotrain.errors import HaltError
 from duotrain.monitoring.monitor import Monitor
 from duotrain.monitoring.wait_report import publish_disk_fault, publish_wait
-from duotrain.net.access_link import LinkRates
 from duotrain.net.connection import Connection
 from duotrain.net.endpoint import Endpoint
+from duotrain.net.uplink.access_link import LinkRates
 from duotrain.protocol import data_messages, messages
 from duotrain.protocol.failures import describe_failure
 from duotrain.protocol.nodes import NodeId, get_node_name, has_weight, list_workers
@@ -32,9 +31,10 @@ from duotrain.runtime.mailbox import Mailboxes
 from duotrain.runtime.options import NodeOptions
 from duotrain.runtime.run_end import RunEndFile, wait_until_idle
 from duotrain.runtime.traffic import TrafficMeter
+from duotrain.system.concurrency import run_first
 from duotrain.training.model import Sum
+from duotrain.training.placement.topology import is_balanced, is_remote
 from duotrain.training.programs import UPDATE_KINDS
-from duotrain.training.topology import is_balanced, is_remote
 from duotrain.worker.attempt import WorkerAttempt
 from duotrain.worker.attempt_queue import AttemptQueue
 from duotrain.worker.links import WorkerLinks, hold_sums

@@ -6,14 +6,14 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from duotrain.concurrency import run_all, run_window
 from duotrain.mpc.tensors import Doubled, Masked
 from duotrain.protocol.data_messages import TaskId
 from duotrain.protocol.sharing import draw_weight_mask
 from duotrain.ring.prg import Seed
+from duotrain.system.concurrency import run_all, run_window
 from duotrain.training.model import Sum
 from duotrain.training.passes import get_row_pass
-from duotrain.training.topology import CHUNK_WINDOW
+from duotrain.training.placement.topology import CHUNK_WINDOW
 from duotrain.worker.sums import Sums
 from duotrain.worker.task_engine import create_engine
 from duotrain.worker.work import Work, get_share

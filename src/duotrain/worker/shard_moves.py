@@ -1,7 +1,7 @@
 """Moves cached shares between siblings when an attempt's weights give a shard another worker."""
 
-from duotrain.concurrency import run_all
 from duotrain.protocol.data_messages import StoredShare
+from duotrain.system.concurrency import run_all
 from duotrain.training.programs import Input, get_cached_name
 from duotrain.worker.state_cache import ShardValues
 from duotrain.worker.work import Work

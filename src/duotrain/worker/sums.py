@@ -8,7 +8,6 @@ from typing import Any
 
 import numpy as np
 
-from duotrain.concurrency import run_all
 from duotrain.net.connection import Connection
 from duotrain.protocol import data_messages
 from duotrain.protocol.messages import FinalizePlan
@@ -17,6 +16,7 @@ from duotrain.protocol.top_ups import allows_top_ups
 from duotrain.ring.prg import Seed, Stream
 from duotrain.ring.types import Words
 from duotrain.ring.wire import check_payload_size
+from duotrain.system.concurrency import run_all
 from duotrain.training.model import SILO_TERM_SUMS, Sum, SumPart
 from duotrain.training.sum_encoding import SumEncoding, get_term_encoding
 from duotrain.worker.links import send_to_silo

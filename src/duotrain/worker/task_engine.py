@@ -8,7 +8,7 @@ from duotrain.protocol.data_messages import TaskId, TaskWords
 from duotrain.ring.prg import Seed, Stream
 from duotrain.ring.types import Words
 from duotrain.ring.wire import Ring
-from duotrain.training.topology import Pair
+from duotrain.training.placement.topology import Pair
 from duotrain.worker.plaintext import PlaintextServerEngine
 from duotrain.worker.work import Work
 

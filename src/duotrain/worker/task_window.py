@@ -3,7 +3,7 @@
 import contextlib
 from collections.abc import AsyncIterator
 
-from duotrain.concurrency import Notifier
+from duotrain.system.concurrency import Notifier
 
 SHARD_WINDOW_SIZE = 3
 

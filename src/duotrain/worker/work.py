@@ -13,9 +13,9 @@ from duotrain.runtime.links import ExclusiveLink
 from duotrain.runtime.mailbox import Mailbox
 from duotrain.training.model import SplitModel, Sum, SumPart
 from duotrain.training.passes import ROW_KINDS
+from duotrain.training.placement.topology import Pair, split_chunks, split_evenly
 from duotrain.training.programs import list_parameter_tasks, list_task_sums
 from duotrain.training.row_memory import plan_chunks
-from duotrain.training.topology import Pair, split_chunks, split_evenly
 from duotrain.worker.links import WorkerLinks
 from duotrain.worker.peer_outbox import PeerOutbox
 

@@ -2,8 +2,8 @@
 
 import math
 
-from duotrain import exact_math
 from duotrain.config.job import TrainingSpec
+from duotrain.ring import exact_math
 
 
 def compute_learning_rate(training: TrainingSpec, step: int) -> float:

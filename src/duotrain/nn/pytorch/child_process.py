@@ -21,7 +21,7 @@ from pathlib import Path
 from typing import Any, NamedTuple, NoReturn
 
 from duotrain.errors import ConfigError
-from duotrain.exit_status import is_crash_status, is_transient_error
+from duotrain.system.exit_status import is_crash_status, is_transient_error
 
 IDLE_TIMEOUT_SECONDS = 20.0
 

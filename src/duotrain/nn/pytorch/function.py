@@ -3,8 +3,8 @@
 from collections.abc import Callable
 from typing import Protocol
 
-from duotrain.exit_status import is_transient_error
 from duotrain.ring.types import Floats
+from duotrain.system.exit_status import is_transient_error
 
 Backward = Callable[[Floats], tuple[Floats, Floats]]
 """Maps an output gradient to the input gradient and the flat parameter gradient."""

@@ -12,10 +12,10 @@ from typing import Any, NamedTuple
 
 from duotrain.config.job import Job, TorchSpec, get_output_width
 from duotrain.errors import ConfigError
-from duotrain.exit_status import is_transient_error
 from duotrain.nn.pytorch.child_process import call_in_child, stop_fork_server
 from duotrain.ring.keyed import derive_key
 from duotrain.ring.types import Floats
+from duotrain.system.exit_status import is_transient_error
 
 MIN_TORCH_VERSION = (2, 13)
 

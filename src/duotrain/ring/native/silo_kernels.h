@@ -25,7 +25,7 @@ typedef struct {
     bool has_float_gradient;
 } UpdateArrays;
 
-/* The records of data/cache.py: `width` int32 each. `factors` has one word per int32. */
+/* The records of data/preparation/cache.py: `width` int32 each. `factors` has one word per int32. */
 typedef struct {
     const int32_t *data;
     const word *factors;

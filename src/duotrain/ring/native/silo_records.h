@@ -1,4 +1,4 @@
-/* The prepared records of data/cache.py. Included by kernel_table.h.
+/* The prepared records of data/preparation/cache.py. Included by kernel_table.h.
  *
  * A record is the features, the category indexes, the label's two halves and the checksum.
  */

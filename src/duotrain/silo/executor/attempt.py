@@ -13,7 +13,6 @@ from typing import NamedTuple
 import numpy as np
 
 from duotrain.commit.fingerprints import FingerprintLog
-from duotrain.concurrency import run_all, run_window
 from duotrain.errors import RangeError
 from duotrain.mpc.dealer import DealerEngine
 from duotrain.mpc.engine import Owner
@@ -39,17 +38,18 @@ from duotrain.silo.executor.messages import (
     SumReady,
     UploadSent,
 )
+from duotrain.system.concurrency import run_all, run_window
 from duotrain.training.dealer_ports import DealerParameterPort, DealerRowPort, create_row_masks
 from duotrain.training.model import SILO_TERM_SUMS, SplitModel, Sum
 from duotrain.training.passes import get_row_pass
+from duotrain.training.placement.topology import Pair, split_chunks
 from duotrain.training.programs import (
     TaskContext,
     find_dealer_input,
     list_parameter_tasks,
     run_shard,
 )
-from duotrain.training.silo_data import SiloData
-from duotrain.training.topology import Pair, split_chunks
+from duotrain.training.silo_rows.silo_data import SiloData
 
 MATERIAL_MESSAGE_BYTES = 2**18
 """A task starts with its first message, so its rounds overlap with the upload of the others."""

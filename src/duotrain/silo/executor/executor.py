@@ -10,10 +10,8 @@ from typing import Any
 import numpy as np
 
 from duotrain.commit.fingerprints import FingerprintLog
-from duotrain.concurrency import Notifier, discard_futures, run_all
 from duotrain.data.statistics import Statistics
 from duotrain.errors import DataError, RangeError, StorageError
-from duotrain.exit_status import is_transient_error
 from duotrain.net.connection import Connection
 from duotrain.net.endpoint import Endpoint
 from duotrain.net.liveness import SILO_PING_LIMITS
@@ -41,9 +39,11 @@ from duotrain.silo.executor.messages import (
     Start,
     TaskInput,
 )
+from duotrain.system.concurrency import Notifier, discard_futures, run_all
+from duotrain.system.exit_status import is_transient_error
 from duotrain.training.model import SplitModel
-from duotrain.training.silo_data import SiloData
-from duotrain.training.topology import Pair
+from duotrain.training.placement.topology import Pair
+from duotrain.training.silo_rows.silo_data import SiloData
 
 SumHandler = Callable[[int, Any, Words], None]
 """Gets a server index, and a message about a step's sum with its payload."""

@@ -6,11 +6,9 @@ from collections.abc import Callable
 
 import msgspec
 
-from duotrain.concurrency import run_all
 from duotrain.monitoring.monitor import Monitor
 from duotrain.net.endpoint import Endpoint
 from duotrain.protocol.messages import Pong
-from duotrain.resources import get_core_count
 from duotrain.ring.memory_file import create_memory_file
 from duotrain.runtime.memory import estimate_silo_row_bytes, limit_process_count
 from duotrain.silo.executor.executor import Executor, SumHandler
@@ -22,9 +20,11 @@ from duotrain.silo.executor.messages import (
     get_memory_bytes,
 )
 from duotrain.silo.executor.process import ExecutorProcess
+from duotrain.system.concurrency import run_all
+from duotrain.system.resources import get_core_count
 from duotrain.training.model import SplitModel
-from duotrain.training.run_layout import RunLayout
-from duotrain.training.topology import is_balanced
+from duotrain.training.placement.run_layout import RunLayout
+from duotrain.training.placement.topology import is_balanced
 
 PRODUCTS_PER_EXECUTOR = 2**24
 """Multiplications in a silo's forward pass of one step that justify another process."""

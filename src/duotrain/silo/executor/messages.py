@@ -12,13 +12,13 @@ import numpy as np
 
 from duotrain.config.consortium import Consortium
 from duotrain.config.job import Job
-from duotrain.net.access_link import get_link_memory_bytes
+from duotrain.net.uplink.access_link import get_link_memory_bytes
 from duotrain.protocol.messages import Close, Failure, Ping, Pong
 from duotrain.ring.types import Words
 from duotrain.training.model import SILO_TERM_SUMS, SplitModel, Sum
+from duotrain.training.placement.topology import Pair
 from duotrain.training.row_memory import ChunkPlan
 from duotrain.training.schedule import Kind
-from duotrain.training.topology import Pair
 
 
 class ExecutorSettings(msgspec.Struct, frozen=True):

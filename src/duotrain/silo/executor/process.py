@@ -12,15 +12,12 @@ from typing import Any
 import msgspec
 import uvloop
 
-from duotrain.concurrency import run_first
 from duotrain.config.consortium import Consortium
 from duotrain.errors import DuotrainError, HaltError
-from duotrain.exit_status import is_crash_status
-from duotrain.net.identity import load_identity
+from duotrain.net.identities.identity import load_identity
 from duotrain.nn.pytorch.inspection import load_cache
 from duotrain.protocol.failures import describe_failure
 from duotrain.protocol.messages import Failure, Ping, Pong
-from duotrain.queued_streams import install_queued_streams
 from duotrain.ring.allocator import tune_allocator
 from duotrain.runtime.links import open_endpoint
 from duotrain.runtime.options import NodeOptions
@@ -36,6 +33,9 @@ from duotrain.silo.executor.messages import (
     OpenTables,
     SumReady,
 )
+from duotrain.system.concurrency import run_first
+from duotrain.system.exit_status import is_crash_status
+from duotrain.system.queued_streams import install_queued_streams
 
 RESTART_DELAY_SECONDS = 0.1
 MAX_CRASH_COUNT = 5

@@ -1,0 +1,1 @@
+"""One server's durable chain and payloads. Start reading at store.py."""

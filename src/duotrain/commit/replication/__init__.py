@@ -1,0 +1,1 @@
+"""Keeps the copies of the chain equal. Start reading at machine.py."""

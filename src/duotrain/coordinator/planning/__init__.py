@@ -1,0 +1,1 @@
+"""The orchestrator's choices: who serves an attempt, and when to retry."""

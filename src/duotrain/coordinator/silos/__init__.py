@@ -1,0 +1,1 @@
+"""A coordinator's connections to the silo replicas, and their health."""

@@ -1,0 +1,1 @@
+"""A server's second coordinator: its copy of the chain, and takeovers."""

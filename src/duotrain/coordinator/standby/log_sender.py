@@ -1,0 +1,198 @@
+"""The active coordinator's side of the copy to its standby.
+
+The standby first catches up while training continues. From its admission on, the ledger confirms a
+record only once the standby holds it, so a takeover loses no record and can repeat no export.
+The seeds of a final plan's sum wait for the standby too, so a takeover gives no bank a second sum.
+"""
+
+import asyncio
+import math
+from collections.abc import Callable
+from typing import NamedTuple
+
+from duotrain.commit.chain import Entry, get_head_hash
+from duotrain.commit.errors import SessionError
+from duotrain.commit.ledger import Ledger
+from duotrain.commit.persistence.spool import encode_entries, pad_to_words
+from duotrain.commit.record import EMPTY_CHAIN_HASH
+from duotrain.commit.replication.messages import ChainPayload
+from duotrain.coordinator.final_plan import FinalPlanStore
+from duotrain.coordinator.metrics_store import MetricsStore
+from duotrain.coordinator.standby.replica_link import ReplicaLink
+from duotrain.coordinator.standby.terms import TermMachine
+from duotrain.protocol import standby_messages as standby
+from duotrain.protocol.messages import FailedCheck, FinalPlan, RunEnded
+from duotrain.ring.types import Words
+from duotrain.system.concurrency import Notifier, run_first
+
+MAX_ADMISSION_LAG_COUNT = 8
+"""Commits wait for the copy of the last records before an admission."""
+RETRY_SECONDS = 0.5
+FLUSH_TIMEOUT_SECONDS = 1.0
+
+
+class RunOutcome(NamedTuple):
+    """The state beside the chain that the active coordinator's successor needs."""
+
+    failed_check: tuple[FailedCheck, str] | None = None
+    run_end: RunEnded | None = None
+
+
+class _Snapshot(NamedTuple):
+    prune_index: int
+    entry: Entry | None
+    outcome: RunOutcome
+
+    def get_key(self) -> tuple[int, bytes, RunOutcome]:
+        return self.prune_index, get_head_hash(self.entry), self.outcome
+
+
+class LogSender:
+    """The ledger's Mirror. The owner notifies `changes` after each change of `terms`."""
+
+    def __init__(
+        self,
+        ledger: Ledger,
+        metrics: MetricsStore,
+        final_plan: FinalPlanStore,
+        terms: TermMachine,
+        changes: Notifier,
+        get_outcome: Callable[[], RunOutcome],
+    ) -> None:
+        self._ledger = ledger
+        self._reader = ledger.create_reader()
+        self._metrics = metrics
+        self._final_plan = final_plan
+        self._terms = terms
+        self._changes = changes
+        self._get_outcome = get_outcome
+        self._link: ReplicaLink | None = None
+        self._confirmable: Entry | None = None
+        self._stored: _Snapshot | None = None
+        self._copied_plan: FinalPlan | None = None
+        self._next_index, self._sent_hash = 0, EMPTY_CHAIN_HASH
+        self._is_synchronous = False
+
+    def send_payload(self, payload: Words) -> None:
+        if self._link is not None and self._is_synchronous:
+            self._link.connection.send(standby.StagedPayload(), payload)
+
+    async def replicate_entry(self, entry: Entry | None) -> None:
+        def is_replicated() -> bool:
+            if self._is_independent():
+                return True
+            stored_hash = None if self._stored is None else get_head_hash(self._stored.entry)
+            return get_head_hash(entry) in (stored_hash, self._terms.end_hash)
+
+        self._confirmable = entry
+        self._changes.notify()
+        await self._changes.wait_until(is_replicated)
+
+    async def replicate_plan(self) -> None:
+        self._changes.notify()
+        await self._changes.wait_until(lambda: self._is_independent() or self._is_plan_copied())
+
+    def _is_independent(self) -> bool:
+        return self._terms.is_alone and not self._is_synchronous
+
+    def _is_plan_copied(self) -> bool:
+        return self._copied_plan == self._final_plan.stored_plan
+
+    async def flush_state(self, timeout_seconds: float = FLUSH_TIMEOUT_SECONDS) -> None:
+        self._changes.notify()
+        await self._changes.wait_with_timeout(
+            lambda: self._link is None or self._is_stored(), timeout_seconds
+        )
+
+    async def serve_standby(self, link: ReplicaLink, request: standby.FollowRequest) -> None:
+        """Run until cancelled. Raise SessionError if the admitted standby cannot be supplied."""
+        self._link, self._stored, self._copied_plan = link, None, None
+        self._next_index, self._sent_hash = request.record_count, request.head_hash
+        try:
+            await run_first(self._send_records(link), self._answer_requests(link))
+        finally:
+            self._link, self._is_synchronous = None, False
+            self._changes.notify()
+
+    async def _send_records(self, link: ReplicaLink) -> None:
+        while not await self._catch_up(link):
+            self._is_synchronous = False
+            self._changes.notify()
+            await asyncio.sleep(RETRY_SECONDS)
+        await self._send_plan(link)
+        self._terms.admit_standby()
+        link.connection.send(standby.StandbyAdmitted())
+        while True:
+            await self._changes.wait_until(
+                lambda: not (self._is_plan_copied() and self._is_stored())
+            )
+            await self._send_plan(link)
+            if not (self._is_stored() or await self._send_snapshot(link)):
+                raise SessionError("The standby needs a record or a payload that is unavailable.")
+
+    async def _send_plan(self, link: ReplicaLink) -> None:
+        if (plan := self._final_plan.stored_plan) is not None and not self._is_plan_copied():
+            link.connection.send(plan)
+            await link.receive_message(standby.PlanStored)
+            self._copied_plan = plan
+            self._changes.notify()
+
+    async def _catch_up(self, link: ReplicaLink) -> bool:
+        """Each step replaces the server state, so only a copy that blocks commits must succeed."""
+        previous_lag = math.inf
+        while True:
+            if await self._send_snapshot(link) is None:
+                return False
+            lag = self._ledger.record_count - self._next_index
+            if not MAX_ADMISSION_LAG_COUNT < lag < previous_lag:
+                self._is_synchronous = True
+                return bool(await self._send_snapshot(link))
+            previous_lag = lag
+
+    def _create_snapshot(self) -> _Snapshot:
+        prune_index = self._ledger.prune_index
+        entry = self._reader.get_newest_entry(self._confirmable)
+        return _Snapshot(prune_index, entry, self._get_outcome())
+
+    def _is_stored(self) -> bool:
+        stored = self._stored
+        return stored is not None and stored.get_key() == self._create_snapshot().get_key()
+
+    async def _send_snapshot(self, link: ReplicaLink) -> bool | None:
+        """Return whether the standby has stored it, or None if a record is unavailable."""
+        prune_index, last, outcome = snapshot = self._create_snapshot()
+        stop_index = 0 if last is None else last.header.index + 1
+        while True:
+            entries: list[Entry] = []
+            parent_hash = get_head_hash(last)
+            if last is not None and self._next_index < stop_index:
+                if not (entries := await self._reader.read_entries(self._next_index, last)):
+                    return None
+                parent_hash = entries[0].header.parent_hash
+            if parent_hash != self._sent_hash:
+                link.connection.send(standby.ChainDiverged())
+                raise SessionError("The standby has records that are not in this chain.")
+            for entry in entries:
+                await self._send_metrics(link, entry)
+                self._next_index, self._sent_hash = entry.header.index + 1, entry.record_hash
+            encoded, is_last = encode_entries(entries), self._next_index == stop_index
+            batch = standby.RecordBatch(len(encoded), is_last, prune_index, *outcome)
+            link.connection.send(batch, pad_to_words(encoded))
+            result = await link.receive_message(standby.BatchResult)
+            if result.is_stored:
+                self._stored = snapshot
+                self._changes.notify()
+            if is_last:
+                return result.is_stored
+
+    async def _send_metrics(self, link: ReplicaLink, entry: Entry) -> None:
+        index = entry.header.index
+        if entry.header.kind == "validation" and (content := await self._metrics.read_file(index)):
+            link.connection.send(standby.MetricsFile(index), pad_to_words(content))
+
+    async def _answer_requests(self, link: ReplicaLink) -> None:
+        while True:
+            request, _ = await link.payload_messages.get()
+            payload = await self._reader.read_payload(request.digest)
+            arrays = () if payload is None else (payload,)
+            link.connection.send(ChainPayload(request.digest, payload is not None), *arrays)

@@ -1,0 +1,1 @@
+"""Virtual batches: the rows of each step, also while silos are deferred."""

@@ -1,0 +1,1 @@
+"""Scans a table and caches its prepared rows. Start reading at table.py."""

@@ -1,0 +1,1 @@
+"""The profile of a table, and the warnings about its values and rows."""

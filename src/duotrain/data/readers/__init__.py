@@ -1,0 +1,1 @@
+"""Decodes CSV and Parquet files into checked values. Start reading at reader.py."""

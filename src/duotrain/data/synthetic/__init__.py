@@ -1,0 +1,1 @@
+"""Synthetic banks for the demo, the tests and the benchmarks."""

@@ -1,0 +1,1 @@
+"""The ONNX export. Start reading at graph.py."""

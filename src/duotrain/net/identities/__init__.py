@@ -1,0 +1,1 @@
+"""A party's keys, certificates and signatures."""

@@ -1,0 +1,1 @@
+"""Connections through a bank's HTTP proxy and a server's HAProxy."""

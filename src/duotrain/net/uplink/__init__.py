@@ -1,0 +1,1 @@
+"""Measures a node's uplink, and schedules bulk messages at its rate."""

@@ -1,0 +1,1 @@
+"""Validation metrics, in plaintext and on shares. Start reading at summary.py."""

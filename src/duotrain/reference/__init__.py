@@ -1,0 +1,1 @@
+"""Central training on one machine, in fixed point and in float64."""

@@ -1,0 +1,74 @@
+"""Shows a silo's operator its profile, in profile.json and on standard error."""
+
+import contextlib
+import sys
+from collections.abc import Callable
+from pathlib import Path
+
+import msgspec
+import numpy as np
+
+from duotrain.config.job import Job
+from duotrain.data.statistics import Statistics
+from duotrain.monitoring.status_files import write_atomically
+from duotrain.system.concurrency import run_in_daemon_thread
+from duotrain.training.silo_rows.silo_data import DataSummary
+from duotrain.training.silo_rows.silo_profile import (
+    PROFILE_FILE_NAME,
+    SiloProfile,
+    add_baseline,
+    iterate_profile_lines,
+    restore_baseline,
+)
+
+
+class ProfileLog:
+    """Each line is logged once. A full disk does not make the methods fail."""
+
+    def __init__(
+        self, job: Job, state_directory: Path, summary: DataSummary, table_digest: bytes
+    ) -> None:
+        self._job, self._state_directory, self._summary = job, state_directory, summary
+        self._table_digest = table_digest
+        self._published: SiloProfile | None = None
+
+    async def publish_profile(self) -> None:
+        await self._publish(lambda: restore_baseline(self._summary.profile, self._state_directory))
+
+    async def publish_comparison(
+        self,
+        statistics: Statistics,
+        setup_sum: bytes,
+        setup_hash: bytes,
+        holdout_warnings: list[str],
+    ) -> None:
+        def create_profile() -> SiloProfile:
+            summary, summed_moments = self._summary, np.frombuffer(setup_sum, np.int64)
+            profile = add_baseline(
+                summary.profile, self._job, statistics, summary.moments, summed_moments
+            )
+            warnings = profile.warnings + holdout_warnings
+            return msgspec.structs.replace(profile, warnings=warnings, setup_hash=setup_hash)
+
+        await self._publish(create_profile)
+
+    async def _publish(self, create_profile: Callable[[], SiloProfile]) -> None:
+        """The thread outlives a halt, so lines that it logged could follow the error message."""
+        text = await run_in_daemon_thread(lambda: self._write_profile(create_profile()))
+        with contextlib.suppress(OSError):
+            sys.stderr.write(text)
+
+    def _write_profile(self, profile: SiloProfile) -> str:
+        """Return the lines that have not been logged."""
+        profile = msgspec.structs.replace(profile, table_digest=self._table_digest)
+        previous, self._published = self._published, profile
+        with contextlib.suppress(OSError):
+            path = self._state_directory / PROFILE_FILE_NAME
+            write_atomically(path, msgspec.json.encode(profile), mode=0o600)
+        logged_lines = set(_list_log_lines(previous) if previous else ())
+        return "".join(line for line in _list_log_lines(profile) if line not in logged_lines)
+
+
+def _list_log_lines(profile: SiloProfile) -> list[str]:
+    lines = [f"profile: {line}\n" for line in iterate_profile_lines(profile, has_cell_values=False)]
+    return lines + [f"warning: {warning}\n" for warning in profile.warnings]

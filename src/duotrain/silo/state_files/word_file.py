@@ -1,0 +1,35 @@
+"""A temporary file of words, for a masked export that is too large to keep in memory."""
+
+import tempfile
+import weakref
+from pathlib import Path
+
+import numpy as np
+
+from duotrain.ring.types import WORD_BYTES, Words
+from duotrain.storage.state_directory import translate_os_errors
+
+
+class WordFile:
+    """It has no name, so its space is freed with this object, or when the process ends."""
+
+    def __init__(self, directory: Path) -> None:
+        self.word_count = 0
+        self._directory = directory
+        with translate_os_errors(directory):
+            self._file = tempfile.TemporaryFile(buffering=0, dir=directory)  # noqa: SIM115
+        weakref.finalize(self, self._file.close)
+
+    def append_words(self, words: Words) -> None:
+        """After a DiskFullError, the call can be repeated."""
+        content = words.view(np.uint8).data
+        with translate_os_errors(self._directory):
+            self._file.seek(WORD_BYTES * self.word_count)
+            while content:
+                content = content[self._file.write(content) :]
+        self.word_count += len(words)
+
+    def read_span(self, span: slice) -> Words:
+        with translate_os_errors(self._directory):
+            self._file.seek(WORD_BYTES * span.start)
+            return np.fromfile(self._file, np.int64, span.stop - span.start)

@@ -1,0 +1,1 @@
+"""Durable and private files, and the locks of state directories."""

@@ -1,0 +1,116 @@
+"""File system primitives for state directories: fsync, locking and error translation."""
+
+import errno
+import fcntl
+import os
+import struct
+import threading
+from collections.abc import Iterable, Iterator
+from contextlib import contextmanager, suppress
+from itertools import count
+from pathlib import Path
+from typing import ClassVar
+
+from blake3 import blake3
+
+from duotrain.errors import DiskFullError, StorageError
+from duotrain.storage.atomic_file import create_directory, sync_path
+
+LOCK_FILE_NAME = "state.lock"
+DAMAGED_DIRECTORY_NAME = "damaged"
+_FLOCK = struct.Struct("hhqqi4x")
+"""Linux's `struct flock`: the type, whence, start, length and process ID."""
+_quarantine_lock = threading.Lock()
+
+
+def create_disk_full_error(path: Path | str) -> DiskFullError:
+    return DiskFullError(f"The disk that holds {path} is full; free some space to continue.")
+
+
+@contextmanager
+def translate_os_errors(path: Path | str) -> Iterator[None]:
+    """Raise DiskFullError or StorageError, naming `path`, in place of an OSError."""
+    try:
+        yield
+    except OSError as error:
+        if error.errno in (errno.ENOSPC, errno.EDQUOT):
+            raise create_disk_full_error(path) from error
+        raise StorageError(
+            f"Cannot access {path} ({error.strerror}); check its permissions and its disk."
+        ) from error
+
+
+def add_checksum(content: bytes) -> bytes:
+    return blake3(content).digest() + content
+
+
+def read_checked_file(path: Path) -> memoryview:
+    """A killed process may have left the file readable but not durable, so this fsyncs it."""
+    sync_path(path)
+    sync_path(path.parent)
+    return remove_checksum(path.read_bytes())
+
+
+def remove_checksum(checked_content: bytes) -> memoryview:
+    """Return the content that `add_checksum` was given, or nothing if it is corrupt."""
+    data = memoryview(checked_content)
+    checksum, content = data[: blake3.digest_size], data[blake3.digest_size :]
+    return content if blake3(content).digest() == checksum else data[:0]
+
+
+def quarantine_files(state_directory: Path, paths: Iterable[Path]) -> None:
+    """Move the existing `paths` into a new numbered subdirectory of damaged/."""
+    candidates = (state_directory / DAMAGED_DIRECTORY_NAME / str(number) for number in count(1))
+    with _quarantine_lock:
+        destination = next(candidate for candidate in candidates if not candidate.exists())
+        create_directory(destination)
+    for path in paths:
+        if path.exists():
+            path.rename(destination / path.name)
+    sync_path(destination)
+    sync_path(state_directory)
+
+
+class DirectoryLock:
+    """Exclusive use of a state directory, which is created if it is missing.
+
+    A POSIX record lock is not inherited by child processes, so a killed node can restart while
+    its children are still exiting. It does not exclude its own process; `_held_paths` does.
+    """
+
+    _held_paths: ClassVar[set[Path]] = set()
+
+    def __init__(self, state_directory: Path) -> None:
+        self._path = state_directory.resolve() / LOCK_FILE_NAME
+        conflict = StorageError(
+            f"The state directory {state_directory} is in use by another node; "
+            "stop that node or choose another directory."
+        ).mark_transient()  # The holder may be this node's previous process, which is exiting.
+        if self._path in self._held_paths:
+            raise conflict
+        with translate_os_errors(state_directory):
+            create_directory(self._path.parent)
+            self._file = self._path.open("ab")
+            try:
+                fcntl.lockf(self._file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            except (BlockingIOError, PermissionError):
+                self._file.close()
+                raise conflict from None
+        self._held_paths.add(self._path)
+
+    @classmethod
+    def find_holder(cls, state_directory: Path) -> int | None:
+        """Return the ID of the process that holds the lock, or 0 if it is in another namespace."""
+        path = state_directory.resolve() / LOCK_FILE_NAME
+        if path in cls._held_paths:  # Closing the file would release this process's lock.
+            return os.getpid()
+        with translate_os_errors(path), suppress(FileNotFoundError), path.open("rb") as file:
+            query = _FLOCK.pack(fcntl.F_RDLCK, os.SEEK_SET, 0, 0, 0)
+            lock_type, *_, process_id = _FLOCK.unpack(fcntl.fcntl(file, fcntl.F_GETLK, query))
+            return None if lock_type == fcntl.F_UNLCK else max(0, int(process_id))
+        return None
+
+    def release(self) -> None:
+        if not self._file.closed:
+            self._file.close()
+            self._held_paths.remove(self._path)

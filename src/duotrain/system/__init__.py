@@ -1,0 +1,1 @@
+"""Tasks, resource limits, standard streams and exit statuses of a process."""

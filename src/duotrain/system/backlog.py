@@ -1,0 +1,95 @@
+"""A limit on the memory of the messages that a process has received and not yet used."""
+
+import asyncio
+import functools
+import gc
+from typing import Any
+
+import msgspec
+import numpy as np
+
+from duotrain.errors import DuotrainError
+from duotrain.system.resources import read_memory_limits
+
+ITEM_BYTES = 1024
+"""The memory of a queue's entry, without its content."""
+DEFAULT_LIMIT_BYTES = 2**32
+
+_encoder = msgspec.msgpack.Encoder(enc_hook=lambda _: None)
+
+
+class BacklogFullError(DuotrainError):
+    """The item was not queued."""
+
+    is_transient = True
+
+
+@functools.cache
+def read_backlog_limit() -> int:
+    """Return half of the process's memory, because a job's own need has no smaller fixed bound."""
+    limits = read_memory_limits()
+    return DEFAULT_LIMIT_BYTES if limits is None else limits.total_bytes // 2
+
+
+class Backlog:
+    """Counts the items of one container toward the process's limit, for as long as it exists.
+
+    An item is an array, a message or a tuple of those. Any other object counts as empty.
+    """
+
+    _process_bytes = [0]  # noqa: RUF012
+
+    def __init__(self) -> None:
+        self._byte_count = 0
+
+    def __del__(self) -> None:
+        self._process_bytes[0] -= self._byte_count
+
+    def add_item(self, item: object) -> int:
+        """Return the item's bytes, with which `remove_bytes` is faster than `remove_item`."""
+        byte_count = ITEM_BYTES + _count_bytes(item)
+        if self._process_bytes[0] + byte_count > read_backlog_limit():
+            gc.collect()  # A closed attempt's queues may be part of a reference cycle.
+            if self._process_bytes[0] + byte_count > read_backlog_limit():
+                raise BacklogFullError(
+                    f"the receiver's unused messages exceed {read_backlog_limit() / 1e9:,.1f} GB, "
+                    "half of its memory; add memory or workers, or lower batch_size"
+                )
+        self._byte_count += byte_count
+        self._process_bytes[0] += byte_count
+        return byte_count
+
+    def remove_item(self, item: object) -> None:
+        self.remove_bytes(ITEM_BYTES + _count_bytes(item))
+
+    def remove_bytes(self, byte_count: int) -> None:
+        self._byte_count -= byte_count
+        self._process_bytes[0] -= byte_count
+
+
+class CountedQueue(asyncio.Queue[Any]):
+    """A queue whose items count toward the process's limit."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self._backlog = Backlog()
+
+    def put_nowait(self, item: Any) -> None:
+        self._backlog.add_item(item)
+        super().put_nowait(item)
+
+    def get_nowait(self) -> Any:
+        self._backlog.remove_item(item := super().get_nowait())
+        return item
+
+
+def _count_bytes(item: object) -> int:
+    byte_count = 0
+    for part in item if isinstance(item, tuple) else (item,):
+        if isinstance(part, np.ndarray):
+            byte_count += part.nbytes
+        elif isinstance(part, tuple):
+            byte_count += _count_bytes(part)
+        elif isinstance(part, msgspec.Struct):
+            byte_count += len(_encoder.encode(part))
+    return byte_count

@@ -1,0 +1,1 @@
+"""The ports and row processes with which the reference runs a step."""

@@ -1,0 +1,1 @@
+"""The state that a run takes from an earlier run's model."""

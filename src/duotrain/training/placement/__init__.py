@@ -1,0 +1,1 @@
+"""Which rows an attempt uses, and which workers serve rows and shards."""

@@ -1,0 +1,231 @@
+"""The deferred plans under which each uncommitted step has been attempted.
+
+A server and a silo together can learn the sum of an aborted attempt, so each further plan of a
+step gives them a difference of sums. The step's plan without late silos is always allowed and
+never stored: `check_plan` has compared each deferred plan with it. So a step can always finish by
+waiting, and a run without late silos writes nothing.
+
+A sum exists only once the helper and every silo that computes in it have stored its plan. The
+helper cannot tell a restored file from a current one, so each session also takes the silos' copies
+into account. Few silos compute in a top-up, so it needs most of the largest ones as witnesses.
+"""
+
+import contextlib
+import functools
+import itertools
+from collections.abc import Collection, Iterable, Iterator, Sequence
+from pathlib import Path
+from typing import Annotated, cast
+
+import msgspec
+import numpy as np
+
+from duotrain.data.batching.deferral import (
+    MIN_MOVED_ROW_COUNT,
+    are_plans_mixed,
+    can_fill_batch,
+    plan_step,
+)
+from duotrain.errors import DiskFullError
+from duotrain.ring.types import Words
+from duotrain.storage.atomic_file import sync_path
+from duotrain.storage.output_file import replace_file
+from duotrain.storage.state_directory import add_checksum, read_checked_file, translate_os_errors
+from duotrain.training.placement.run_layout import RunLayout
+
+PLANS_FILE_NAME = "deferred-plans.v1"
+MAX_DEFERRED_PLAN_COUNT = 2
+MIN_TOP_UP_SILO_COUNT = 8
+WITNESS_COUNT, WITNESS_QUORUM = 5, 3
+MAX_PADDING_SILO_COUNT = 4
+PLAN_REFUSAL = "the step's earlier attempts rule out this deferred plan"
+"""Not final: an orchestrator that has restarted does not know those attempts."""
+
+
+class _Entry(msgspec.Struct, frozen=True, array_like=True):
+    """Attempts with different debts have different parents, of which at most one commits."""
+
+    step: int
+    debts: list[int]
+    counts: list[Annotated[int, msgspec.Meta(ge=0, lt=2**32)]]
+
+
+PlanReport = list[_Entry] | None
+"""A silo's stored plans, or None if it may have lost some."""
+
+
+class PlanHistory:
+    """With a state_directory, a plan is in a file there before `admit_plan` returns.
+
+    Without is_durable, the caller runs `write_file` afterwards. A silo does so in a thread, because
+    it must keep answering pings.
+    """
+
+    def __init__(self, state_directory: Path | None = None, is_durable: bool = True) -> None:
+        self._is_durable = is_durable
+        self._path = None if state_directory is None else state_directory / PLANS_FILE_NAME
+        self._entries: list[_Entry] = []
+        self._written_entries: list[_Entry] = []
+        self._is_corrupt = False
+        if self._path is not None and self._path.exists():
+            with translate_os_errors(self._path):
+                content = read_checked_file(self._path)
+            self._is_corrupt = not content
+            if content:
+                self._entries = msgspec.msgpack.decode(content, type=list[_Entry])
+
+    def choose_plan(
+        self, layout: RunLayout, step: int, debts: Sequence[int], late_silos: Collection[int]
+    ) -> list[int]:
+        """Return an admissible plan without late_silos, or else the plan that waits for them."""
+        if late_silos and layout.job.training.straggler_policy == "defer":
+            earlier_plans = self._list_plans(step, debts)
+            plans = _iterate_padded_plans(layout, step, layout.expand_debts(debts), late_silos)
+            is_admissible = functools.partial(self.is_admissible, layout, step, debts)
+            candidates = itertools.chain(
+                filter(is_admissible, itertools.islice(plans, 1)),
+                (plan for plan in earlier_plans if not any(plan[i] for i in late_silos)),
+                filter(is_admissible, plans if len(earlier_plans) == 1 else ()),
+            )
+            if counts := next(candidates, None):
+                return counts
+        return layout.get_base_counts(step, debts)
+
+    def admit_plan(
+        self,
+        layout: RunLayout,
+        step: int,
+        debts: Sequence[int],
+        counts: Sequence[int],
+        reports: Iterable[tuple[int, PlanReport]] | None = None,
+    ) -> bool:
+        """Record a plan that passed `check_counts`. Return False if its attempt must not run.
+
+        Pass reports, with their silo indexes, if this history may lack plans of the step.
+        """
+        counts = list(counts)
+        if counts == layout.get_base_counts(step, debts):
+            return True
+        reported = [] if reports is None else _list_reported_plans(layout, step, debts, reports)
+        if counts in self._list_plans(step, debts):
+            # A restore in place can leave another run's file, which never saw the reported plans.
+            return _can_add_plan(layout, counts, reported or ())
+        if reported is None or not self.is_admissible(layout, step, debts, counts, reported):
+            return False
+        entries = [*self._entries, _Entry(step, list(debts), counts)]
+        if self._is_durable:
+            self._write_entries(entries)
+        self._entries, self._is_corrupt = entries, False
+        return True
+
+    def needs_write(self, step: int, debts: Sequence[int], counts: Sequence[int]) -> bool:
+        """Return whether the plan is deferred, and no completed `write_file` has included it.
+
+        Entries are compared by identity: a running write may omit a plan that was discarded and
+        then admitted again.
+        """
+        plan, written_ids = _Entry(step, [*debts], [*counts]), set(map(id, self._written_entries))
+        return any(entry == plan and id(entry) not in written_ids for entry in self._entries)
+
+    def create_file(self) -> None:
+        """Call at a silo's start, because `write_file` cannot create one on a full disk."""
+        if self._path is not None and not self._path.exists():
+            with contextlib.suppress(DiskFullError):
+                self._write_entries(self._entries)
+
+    def write_file(self) -> None:
+        """On a full disk, empty the file. A restart then finds it corrupt, and reports None."""
+        entries = self._entries  # Another thread may admit a plan during the write.
+        try:
+            self._write_entries(entries)
+        except DiskFullError:
+            path = cast("Path", self._path)
+            with translate_os_errors(path):
+                path.write_bytes(b"")
+                sync_path(path)
+                sync_path(path.parent)
+        self._written_entries = entries
+
+    def get_report(self) -> PlanReport:
+        return None if self._is_corrupt else self._entries
+
+    def discard_steps(self, committed_step: int) -> None:
+        """Forget the steps up to committed_step. The file follows with the next deferred plan."""
+        self._entries = [entry for entry in self._entries if entry.step > committed_step]
+
+    def _write_entries(self, entries: list[_Entry]) -> None:
+        if self._path is not None:
+            replace_file(self._path, add_checksum(msgspec.msgpack.encode(entries)))
+
+    def _list_plans(self, step: int, debts: Sequence[int]) -> list[list[int]]:
+        key = step, list(debts)
+        return [entry.counts for entry in self._entries if (entry.step, entry.debts) == key]
+
+    def is_admissible(
+        self,
+        layout: RunLayout,
+        step: int,
+        debts: Sequence[int],
+        counts: list[int],
+        reported_plans: Iterable[list[int]] = (),
+    ) -> bool:
+        plans = [plan for plan in self._list_plans(step, debts) if len(plan) == len(counts)]
+        return (
+            counts in plans
+            or _can_add_plan(layout, counts, [*plans, *reported_plans])
+            or counts == layout.get_base_counts(step, debts)
+        )
+
+
+def list_witnesses(layout: RunLayout) -> list[int]:
+    """Return the indexes of the largest silos, the largest first."""
+    sizes = layout.table_sizes
+    return sorted(range(len(sizes)), key=sizes.__getitem__, reverse=True)[:WITNESS_COUNT]
+
+
+def has_witness_quorum(layout: RunLayout, silo_indexes: Collection[int]) -> bool:
+    """Return whether a top-up in which only these silos compute is possible."""
+    witness_count = sum(index in silo_indexes for index in list_witnesses(layout))
+    return len(layout.table_sizes) >= MIN_TOP_UP_SILO_COUNT and witness_count >= WITNESS_QUORUM
+
+
+def _iterate_padded_plans(
+    layout: RunLayout, step: int, debts: Words, late_silos: Collection[int]
+) -> Iterator[list[int]]:
+    """Yield the plan without late_silos, and then plans without further small silos too.
+
+    Two plans that differ by a late silo with one or two rows are not mixed without such padding.
+    """
+    absent_silos = list(late_silos)
+    for _ in range(1 + MAX_PADDING_SILO_COUNT):
+        if (counts := plan_step(layout.stream, step, debts, absent_silos)) is None:
+            return
+        yield counts.tolist()
+        small_counts = counts * (counts < MIN_MOVED_ROW_COUNT) * (debts <= 0)
+        if not small_counts.any():
+            return
+        absent_silos.append(int(small_counts.argmax()))
+
+
+def _can_add_plan(layout: RunLayout, counts: list[int], plans: Iterable[list[int]]) -> bool:
+    """A silo's claim that counts was admitted does not admit it."""
+    others = {tuple(plan) for plan in plans if plan != counts}
+    return len(others) < MAX_DEFERRED_PLAN_COUNT and all(
+        are_plans_mixed(layout.job.training, np.array(counts), np.array(plan)) for plan in others
+    )
+
+
+def _list_reported_plans(
+    layout: RunLayout, step: int, debts: Sequence[int], reports: Iterable[tuple[int, PlanReport]]
+) -> list[list[int]] | None:
+    """Return None if the silos without a report could have run a plan of the step on their own."""
+    silo_count = len(layout.table_sizes)
+    key, unreported_silos = (step, list(debts), silo_count), set(range(silo_count))
+    plans: list[list[int]] = []
+    for silo_index, report in reports:
+        if report is not None:
+            unreported_silos.discard(silo_index)
+            plans += (e.counts for e in report if (e.step, e.debts, len(e.counts)) == key)
+    if can_fill_batch(layout.stream, step, layout.expand_debts(debts), unreported_silos):
+        return None
+    return None if has_witness_quorum(layout, unreported_silos) else plans

@@ -1,0 +1,68 @@
+"""What every party derives from the job and the silos' table sizes."""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from duotrain.compatibility.positional_split import Segment
+from duotrain.config.job import Job
+from duotrain.data.batching.batches import BatchStream
+from duotrain.data.batching.deferral import check_plan, plan_repayment
+from duotrain.errors import HaltError
+from duotrain.ring.types import Words
+from duotrain.training.placement.topology import Topology
+
+
+class RunLayout:
+    def __init__(
+        self,
+        job: Job,
+        table_sizes: Sequence[int],
+        worker_count: int,
+        segments: Sequence[Segment] = (),
+        held_out_counts: Sequence[int] = (),
+    ) -> None:
+        self.job = job
+        self.table_sizes = list(table_sizes)
+        self.table_offsets: Words = np.cumsum([0, *table_sizes])
+        """The global index of each silo's first row."""
+        self.held_out_counts = list(held_out_counts) or [0] * len(table_sizes)
+        """The size of each silo's `Holdout`."""
+        self.stream = BatchStream(job, np.subtract(table_sizes, self.held_out_counts), segments)
+        topology = Topology(table_sizes, job.training.batch_size, worker_count, owner_count=1)
+        self.routes = [[first for first, _ in pairs] for pairs in topology.routes]
+
+    def count_validation_rows(self, file_row_counts: Sequence[int]) -> list[int]:
+        """Return each silo's count of held-out rows plus that of its validation file."""
+        return [
+            count + self.held_out_counts[index] + len(self.stream.list_skipped_rows(index))
+            for index, count in enumerate(file_row_counts)
+        ]
+
+    def expand_debts(self, debts: Sequence[int]) -> Words:
+        """Records and attempts leave debts empty when all are zero."""
+        return np.array(debts, np.int64) if debts else np.zeros(len(self.routes), np.int64)
+
+    def get_base_counts(self, step: int, debts: Sequence[int]) -> list[int]:
+        """Return the step's plan for when no silo is late."""
+        return list(plan_repayment(self.stream, step, self.expand_debts(debts)).tolist())
+
+    def get_next_debts(self, step: int, debts: Sequence[int], counts: Sequence[int]) -> list[int]:
+        if self.job.training.straggler_policy == "wait":
+            return []
+        next_debts = self.expand_debts(debts) + self.stream.get_wait_counts(step) - counts
+        return next_debts.tolist() if next_debts.any() else []
+
+    def check_counts(
+        self, step: int, debts: Sequence[int], counts: Sequence[int], is_logged: bool = False
+    ) -> None:
+        """Raise HaltError unless the job allows these row counts for the step; see `check_plan`."""
+        policy, batch_size = self.job.training.straggler_policy, self.job.training.batch_size
+        if policy == "defer" and all(0 <= count <= batch_size for count in counts):
+            plan = np.array(counts, np.int64)
+            check_plan(self.stream, step, self.expand_debts(debts), plan, is_logged)
+        elif debts or self.stream.get_wait_counts(step).tolist() != list(counts):
+            raise HaltError(
+                f"the plan of step {step} differs from the job's batch order; "
+                "check that every party has the same duotrain release and warm-start file"
+            )

@@ -1,0 +1,1 @@
+"""One silo's training and validation rows, as the passes read them."""

@@ -1,0 +1,155 @@
+"""One silo's training file and optional validation file, addressed as one table."""
+
+import hashlib
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+from typing import Any, NamedTuple
+
+import numpy as np
+from msgspec.structs import replace
+from numpy.typing import NDArray
+
+from duotrain.config.job import Job
+from duotrain.data.batching.batches import BatchStream
+from duotrain.data.cell_forms import ColumnForm, check_validation_forms
+from duotrain.data.input_summary import InputSummary
+from duotrain.data.preparation.holdout import Holdout
+from duotrain.data.preparation.table import Table, open_table, scan_table
+from duotrain.data.rows import Rows
+from duotrain.data.statistics import Statistics
+from duotrain.errors import DataError
+from duotrain.ring.types import Words
+from duotrain.training.placement.topology import split_chunks
+from duotrain.training.silo_rows.row_prefetcher import RowPrefetcher
+from duotrain.training.silo_rows.silo_profile import SiloProfile, create_silo_profile
+
+_SCORING_ROW_COUNT = 512
+
+
+class Chunk(NamedTuple):
+    """Some rows with their global indexes, which key dropout and rounding."""
+
+    rows: Rows
+    indexes: Words
+
+    @classmethod
+    def concatenate(cls, chunks: Sequence["Chunk"]) -> "Chunk":
+        if len(chunks) == 1:
+            return chunks[0]
+        columns = zip(*(chunk.list_arrays() for chunk in chunks), strict=True)
+        numeric, categories, labels, indexes, *weights = map(np.concatenate, columns)
+        return cls(Rows(numeric, categories, labels, *weights), indexes)
+
+    def list_arrays(self) -> list[NDArray[Any]]:
+        weights = [] if self.rows.weights is None else [self.rows.weights]
+        return [self.rows.numeric, self.rows.categories, self.rows.labels, self.indexes, *weights]
+
+    def select_rows(self, span: slice) -> "Chunk":
+        return Chunk(self.rows[span], self.indexes[span])
+
+
+class DataSummary(NamedTuple):
+    row_count: int
+    validation_row_count: int
+    content_digest: bytes
+    moments: Words
+    profile: SiloProfile
+    inputs: InputSummary
+    held_out_count: int
+
+
+class SiloData:
+    """The validation file's rows have the local indexes after the training file's.
+
+    With isolate, a child process reads the files, so that PyArrow takes no memory in this one.
+    """
+
+    def __init__(
+        self,
+        job: Job,
+        path: Path,
+        validation_path: Path | None,
+        cache_directory: Path,
+        isolate: bool = True,
+    ) -> None:
+        self._job, self._isolate = job, isolate
+        self.file_digests: list[bytes] = []
+        """The content that `open_tables` requires. A process that does not scan must set it."""
+        self.holdout: Holdout
+        """Of the training file. `scan_files` sets it."""
+        self._files = [(job, path, cache_directory / "training")]
+        if validation_path is not None:
+            unsplit_job = replace(job, data=replace(job.data, validation_fraction=0.0))
+            self._files.append((unsplit_job, validation_path, cache_directory / "validation"))
+        self._validation_forms: frozenset[ColumnForm] = frozenset()
+        self._tables: list[Table] = []
+        self._prefetcher: RowPrefetcher | None = None
+
+    def scan_files(self) -> DataSummary:
+        training, *others = summaries = [
+            scan_table(*file, isolate=self._isolate, samples_rows=len(self._files) > 1)
+            for file in self._files
+        ]
+        self.file_digests = [summary.content_digest for summary in summaries]
+        self.holdout = training.holdout
+        self._validation_forms = others[0].inputs.column_forms if others else frozenset()
+        digest = hashlib.sha256(b"".join([*self.file_digests, self.holdout.bitmap])).digest()
+        validation_row_count = sum(summary.row_count for summary in others)
+        profile = create_silo_profile(self._job, *summaries)
+        return DataSummary(
+            training.row_count,
+            validation_row_count,
+            digest,
+            training.moments,
+            profile,
+            training.inputs,
+            self.holdout.held_out_count,
+        )
+
+    def open_tables(self, statistics: Statistics) -> None:
+        check_validation_forms(self._files[-1][1], self._validation_forms, statistics.column_forms)
+        tables = [
+            open_table(job, path, statistics, cache, isolate=self._isolate)
+            for job, path, cache in self._files
+        ]
+        expected = zip(self._files, self.file_digests, strict=True)
+        for table, ((_, path, _), digest) in zip(tables, expected, strict=True):
+            if table.content_digest != digest:
+                raise DataError(
+                    f"{path} changed while this silo was running; restore it and restart"
+                )
+        self._tables, self._prefetcher = tables, None
+
+    def prefetch_steps(self, stream: BatchStream, silo_index: int, step: int, debt: int) -> None:
+        """Start reading the rows of the steps after `step`, if the table exceeds the memory."""
+        if self._tables and self._tables[0].exceeds_memory:
+            self._prefetcher = self._prefetcher or RowPrefetcher(self._tables[0], self.holdout)
+            self._prefetcher.prefetch_steps(stream, silo_index, step, debt)
+
+    def get_validation_indexes(self, stream: BatchStream, silo_index: int) -> Words:
+        """Return the local indexes of the held-out rows and of the validation file's rows."""
+        held_out = self.holdout.list_held_out_rows(), stream.list_skipped_rows(silo_index)
+        end = sum(table.row_count for table in self._tables)
+        parts = [*held_out, np.arange(self._tables[0].row_count, end)]
+        largest = max(parts, key=len)  # Concatenating would double its memory.
+        return largest if len(largest) == sum(map(len, parts)) else np.concatenate(parts)
+
+    def list_paths(self) -> list[Path]:
+        return [path for _, path, _ in self._files]
+
+    def iterate_chunks(self, local_indexes: Words) -> Iterator[Chunk]:
+        """Yield chunks whose activations stay in the processor's cache."""
+        for span in split_chunks(len(local_indexes), _SCORING_ROW_COUNT):
+            yield self.read_chunk(local_indexes[span], 0)
+
+    def read_chunk(self, local_indexes: Words, global_offset: int) -> Chunk:
+        if len(self._tables) == 1:
+            return Chunk(self._tables[0].get_rows(local_indexes), local_indexes + global_offset)
+        chunks, start = [], 0
+        for table in self._tables:
+            stop = start + table.row_count
+            indexes = local_indexes[(local_indexes >= start) & (local_indexes < stop)]
+            if len(indexes):
+                chunks.append(Chunk(table.get_rows(indexes - start), indexes + global_offset))
+            start = stop
+        return Chunk.concatenate(chunks)

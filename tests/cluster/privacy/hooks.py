@@ -1,0 +1,273 @@
+"""Wrappers in a node process, which record its input, its seeds and its discarded files.
+
+Each process appends to its own file with one unbuffered write per event, before the event has an
+effect on another process.
+"""
+
+import contextlib
+import functools
+import itertools
+import os
+import sys
+import time
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from duotrain.commit.ledger import Ledger
+from duotrain.commit.record import SERVER_NAMES
+from duotrain.commit.replication.messages import LEDGER_MESSAGE_TYPES
+from duotrain.coordinator.load_balancer import SiloBalancer, WorkerBalancer
+from duotrain.net.connection import Connection
+from duotrain.protocol import sharing
+from duotrain.ring.prg import Seed, Stream
+from duotrain.silo.executor import attempt as executor_attempt
+from duotrain.training import model
+from support.deployment_branches import list_branch_wrappers
+from support.fault_injection.hooks import wrap_function
+from support.fault_injection.planted_bugs import assume_slow_links
+from support.key_use import get_caller_name, list_key_wrappers
+from support.mutation import apply_edits
+from support.seed_mutants import SEED_MUTANTS
+
+SETTINGS_VARIABLE = "PRIVACY_SETTINGS"
+NODE_VARIABLE = "PRIVACY_NODE"
+PROGRESS_FILE_NAME = "progress"
+LENGTH_BYTES = 4
+EXCEPTION_MARKER = "protected-exception-text"
+_ZERO_SUFFIX = b"zeroed!!"
+
+
+class Settings(msgspec.Struct):
+    """`modifications` are keys of MODIFICATIONS or SEED_MUTANTS."""
+
+    capture_directory: str
+    run_directory: str
+    modifications: list[str]
+
+
+class Event(msgspec.Struct, array_like=True):
+    """`node` is a state directory within the run directory, such as "helper/worker-0"."""
+
+    time_ns: int
+    node: str
+    is_child: bool
+    kind: str
+    fields: list[Any]
+
+    @property
+    def party(self) -> str:
+        return self.node.split("/")[0]
+
+
+class Recorder:
+    def __init__(self, settings: Settings, node: str, is_child: bool) -> None:
+        self.directory = Path(settings.capture_directory)
+        self.node = node
+        self.party = node.split("/")[0]
+        self._is_child = is_child
+        self._file = (self.directory / f"{os.getpid()}-{time.time_ns()}.events").open("ab", 0)
+
+    def record_event(self, kind: str, *fields: Any) -> None:
+        event = Event(time.monotonic_ns(), self.node, self._is_child, kind, list(fields))
+        encoded = msgspec.msgpack.encode(event)
+        self._file.write(len(encoded).to_bytes(LENGTH_BYTES) + encoded)
+
+
+def install_hooks(arguments: list[str]) -> None:
+    settings = msgspec.json.decode(os.environ[SETTINGS_VARIABLE], type=Settings)
+    is_child = NODE_VARIABLE in os.environ
+    if not is_child:
+        state_directory = Path(arguments[arguments.index("--state-dir") + 1])
+        os.environ[NODE_VARIABLE] = str(state_directory.relative_to(settings.run_directory))
+    recorder = Recorder(settings, os.environ[NODE_VARIABLE], is_child)
+    executor_attempt.MATERIAL_MESSAGE_BYTES = 2**12  # The small jobs also divide their material.
+    model.MIN_SHARD_SIZE = model.MIN_ADAM_SHARD_SIZE = model.MIN_SILO_PART_SIZE = 16  # And sums.
+    model.MAX_SILO_PART_SIZE = 2**13  # A server pads several parts of a validation's sum.
+    assume_slow_links()
+    _vary_placement(recorder.party)
+    for name in settings.modifications:
+        if name in SEED_MUTANTS:
+            apply_edits([SEED_MUTANTS[name].edit])
+        else:
+            MODIFICATIONS[name](recorder)
+    record_branch = functools.cache(functools.partial(recorder.record_event, "branch"))
+    wrappers = list_key_wrappers(recorder.record_event) + list_branch_wrappers(record_branch)
+    for owner, name, wrapper in wrappers:
+        wrap_function(owner, name)(wrapper)
+    if recorder.party in SERVER_NAMES:
+        _record_server(recorder)
+
+
+def _vary_placement(party_name: str) -> None:
+    """Change the worker weights in each attempt, whatever the timing."""
+    weight_cycle = itertools.cycle([[4, 0], [4, 4], [3, 4]])
+    if party_name == "helper":
+        # Its weights reach the orchestrator after a variable number of attempts, so every step
+        # could get [4, 0]. With this order, step 1 has two owners and thus a ClipFactor message.
+        weight_cycle = itertools.cycle([[3, 4], [4, 0], [4, 4]])
+
+    @wrap_function(SiloBalancer, "is_limited_by_link")
+    def is_limited_by_link(original, balancer, silo_index):
+        """Each silo but the first is slow once it has reported a rate, late or not."""
+        return silo_index > 0 and silo_index in balancer._rate_reports
+
+    @wrap_function(WorkerBalancer, "get_weights")
+    def get_weights(original, balancer):
+        return next(weight_cycle) if len(set(balancer._hosts)) > 1 else original(balancer)
+
+
+def _record_messages(recorder: Recorder) -> None:
+    @wrap_function(Connection, "deliver_message")
+    def deliver_message(original, connection, message, payload):
+        sender = getattr(connection, "peer_name", "")  # A greeting can precede the name.
+        names = sender, type(message).__name__, isinstance(message, LEDGER_MESSAGE_TYPES)
+        recorder.record_event("receive", *names, msgspec.msgpack.encode(message), payload.tobytes())
+        original(connection, message, payload)
+
+
+def _record_silo_messages(recorder: Recorder) -> None:
+    if recorder.party not in SERVER_NAMES:
+        _record_messages(recorder)
+
+
+def _record_server(recorder: Recorder) -> None:
+    _record_messages(recorder)
+
+    @wrap_function(Ledger, "stage")
+    def stage(original, ledger, payload, *arguments):
+        recorder.record_event("stage", payload.tobytes())
+        return original(ledger, payload, *arguments)
+
+    @wrap_function(Ledger, "create_record")
+    def create_record(original, ledger, *arguments, **keywords):
+        record = original(ledger, *arguments, **keywords)
+        recorder.record_event("record", record.attempt, record.kind)
+        with (recorder.directory / PROGRESS_FILE_NAME).open("ab") as file:
+            file.write(b"." * (recorder.party == SERVER_NAMES[0]))
+        return record
+
+    def record_file(event_name: str, arguments: tuple[Any, ...]) -> None:
+        """A file that is renamed or removed may be gone by the end of the run."""
+        if event_name in ("os.rename", "os.remove") and "__pycache__" not in str(arguments[0]):
+            with contextlib.suppress(OSError):
+                path = Path(arguments[0])
+                recorder.record_event("file", str(path), path.read_bytes())
+
+    sys.addaudithook(record_file)
+
+
+class _IdentityCipher:
+    def update_into(self, data: memoryview, output: memoryview) -> int:
+        output[: len(data)] = data
+        return len(data)
+
+
+def is_zeroed(key: bytes) -> bool:
+    return key.endswith(_ZERO_SUFFIX)
+
+
+def _zero_masks(recorder: Recorder, server_index: int) -> None:
+    """At every party, make each stream whose seed this server knows all zeros.
+
+    The server then receives what it could otherwise compute by removing its own masks. A silo
+    derives a server's seed with the server's index as the last label.
+    """
+
+    @wrap_function(Seed, "derive")
+    def derive(original, parent, *labels):
+        seed = original(parent, *labels)
+        if labels and isinstance(labels[-1], int):
+            is_known = labels[-1] == server_index
+        else:
+            is_known = is_zeroed(parent.key) or recorder.party == SERVER_NAMES[server_index]
+        return Seed(seed.key[: -len(_ZERO_SUFFIX)] + _ZERO_SUFFIX) if is_known else seed
+
+    @wrap_function(Stream, "__init__")
+    def create_stream(original, stream, seed, start_index=0):
+        original(stream, seed, start_index)
+        if is_zeroed(seed.key):
+            stream._encryptor = _IdentityCipher()
+
+
+def _zero_all_streams(recorder: Recorder) -> None:
+    """A planted bug: no word has a pad or a mask."""
+
+    @wrap_function(Stream, "__init__")
+    def create_stream(original, stream, seed, start_index=0):
+        stream._encryptor = _IdentityCipher()
+
+
+def _omit_attempt_ids(recorder: Recorder) -> None:
+    """A planted bug: the storage masks are the same in every attempt."""
+
+    @wrap_function(Seed, "derive")
+    def derive(original, parent, *labels):
+        return original(parent, *(label for label in labels if not isinstance(label, bytes)))
+
+
+def _ignore_start_indexes(recorder: Recorder) -> None:
+    """A planted bug: all shards' weights are masked with the start of one stream."""
+
+    @wrap_function(sharing, "draw_sum")
+    def draw_sum(original, seeds, size, start_index=0):
+        if start_index and get_caller_name() == "ParameterTaskRunner.publish_weights":
+            original(seeds, size)  # The run still needs the right mask to finish.
+        return original(seeds, size, start_index)
+
+
+def _repeat_root_seed(recorder: Recorder) -> None:
+    """A planted bug: a silo has one root seed."""
+    Seed.generate = lambda: Seed(recorder.party.encode().ljust(32))
+
+
+def _raise_exceptions(recorder: Recorder) -> None:
+    """Fail some calls that handle words, once each per node, with the words in the message."""
+    from duotrain.coordinator.planning import retry_policy
+
+    # Many of the failures fall into the first step.
+    retry_policy.MAX_UNEXPECTED_RETRY_COUNT = sys.maxsize
+    call_counts = {name: itertools.count(1) for name in ("draw", "send", "handle")}
+
+    def raise_if_due(name: str, value: object) -> None:
+        if (call_count := next(call_counts[name])) in (3, 12):
+            claim_name = f"{recorder.node.replace('/', '-')}-{name}-{call_count}.claim"
+            with contextlib.suppress(FileExistsError):
+                (recorder.directory / claim_name).touch(exist_ok=False)
+                recorder.record_event("exception", name)
+                raise ValueError(f"{EXCEPTION_MARKER} {value!r}")
+
+    @wrap_function(Stream, "draw_words")
+    def draw_words(original, stream, shape):
+        words = original(stream, shape)
+        raise_if_due("draw", words)
+        return words
+
+    @wrap_function(Connection, "send")
+    @wrap_function(Connection, "send_bulk")
+    def send(original, connection, message, *arrays, **options):
+        if arrays:
+            raise_if_due("send", arrays)
+        original(connection, message, *arrays, **options)
+
+    @wrap_function(Connection, "set_handler")
+    def set_handler(original, connection, handler):
+        def handle_message(message, payload):
+            if payload.size:
+                raise_if_due("handle", payload)
+            handler(message, payload)
+
+        original(connection, handler and handle_message)
+
+
+MODIFICATIONS = {
+    "zero_orchestrator_masks": lambda recorder: _zero_masks(recorder, 0),
+    "zero_helper_masks": lambda recorder: _zero_masks(recorder, 1),
+    "zero_all_streams": _zero_all_streams,
+    "omit_attempt_ids": _omit_attempt_ids,
+    "ignore_start_indexes": _ignore_start_indexes,
+    "repeat_root_seed": _repeat_root_seed,
+    "raise_exceptions": _raise_exceptions,
+    "record_silo_messages": _record_silo_messages,
+}

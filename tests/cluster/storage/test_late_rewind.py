@@ -1,0 +1,39 @@
+"""A silo that first presents its approval of a rewind after a server has lost its disk."""
+
+import shutil
+
+import pytest
+
+from support.cluster_harness import create_workspace
+from support.fault_injection import runner
+from support.release_harness import back_up_servers, expect_halt, rewind_run, train_until_step
+
+pytestmark = pytest.mark.cluster
+
+
+def replace_directory(directory, backup_directory):
+    shutil.rmtree(directory)
+    backup_directory.rename(directory)
+
+
+def test_approval_covers_the_first_loss_and_not_a_second(tmp_path):
+    with runner.create_run(create_workspace(tmp_path, (200, 100), {})) as run:
+        names = "orchestrator", "helper", run.silo_names[0]
+        orchestrator_directory, helper_directory, silo_directory = map(
+            run.get_state_directory, names
+        )
+        train_until_step(run, 2)
+        back_up_servers(run)
+        train_until_step(run, 6)
+        rewind_run(run)
+        shutil.copytree(silo_directory, tmp_path / "late-silo")
+        train_until_step(run, 4)
+        shutil.copytree(orchestrator_directory, tmp_path / "orchestrator-backup")
+
+        shutil.rmtree(helper_directory)
+        replace_directory(silo_directory, tmp_path / "late-silo")
+        train_until_step(run, 8)
+
+        shutil.rmtree(helper_directory)
+        replace_directory(orchestrator_directory, tmp_path / "orchestrator-backup")
+        assert "The servers lack record" in expect_halt(run, None, "helper")

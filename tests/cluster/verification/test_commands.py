@@ -1,0 +1,135 @@
+"""`verify --distributed`, `verify` with a server's state directory, and a bank's refusals."""
+
+import os
+import shutil
+from pathlib import Path
+
+import pytest
+
+from cluster.compatibility.archives import extract_run
+from duotrain import api
+from duotrain.cli.main import run_command
+from duotrain.errors import DuotrainError
+from duotrain.model_file import MODEL_FILE_NAME, read_model, save_model
+from duotrain.verification.replay import Outputs
+from duotrain.verification.result import get_verification_directory, read_result
+from support.cluster_harness import create_table, create_workspace, run_cli, write_job, write_silos
+
+pytestmark = pytest.mark.cluster
+
+SILO = "bank-000"
+
+
+@pytest.fixture(scope="module")
+def trained_directory(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("trained")
+    create_workspace(directory, (90, 60)).run_cluster()
+    return directory
+
+
+@pytest.fixture
+def workspace(trained_directory, tmp_path):
+    shutil.copytree(trained_directory / "run", tmp_path / "run")
+    return create_workspace(tmp_path, (90, 60))
+
+
+def verify_distributed(workspace):
+    paths = workspace.job_path, workspace.data_directory, workspace.run_directory
+    return api.verify_distributed(*paths)
+
+
+def run_bank(workspace, has_consent):
+    """Return the error of a bank that refuses to verify."""
+    run = workspace.run_directory
+    process = run_cli(
+        *("silo", "--verify", "--job", workspace.job_path, "--consortium", run / "consortium.toml"),
+        *("--identity", run / "identities" / SILO, "--state-dir", run / SILO),
+        *("--data", workspace.data_directory / f"{SILO}.parquet"),
+        *["--allow-gradient-sharing"] * has_consent,
+    )
+    assert process.returncode == 2
+    return process.stderr.splitlines()[-1]
+
+
+def change_mean(path):
+    model = read_model(path)
+    model.statistics.mean[1] += 1
+    save_model(path, model)
+
+
+def test_command_passes_only_while_every_model_file_is_the_replay(workspace):
+    arguments = "verify", *workspace.get_arguments(), "--distributed"
+    process = run_cli(*arguments)
+    assert process.returncode == 0, process.stderr
+    assert process.stdout.count(workspace.compute_reference_digest()) == 2
+    assert run_command(["audit", "--run-dir", str(workspace.run_directory)]) == 0
+
+    change_mean(workspace.run_directory / "bank-001" / MODEL_FILE_NAME)
+    process = run_cli(*arguments)
+    assert process.returncode == 2
+    assert process.stdout.startswith(f"{SILO}: passed\nbank-001: failed (the statistics of f0 ")
+    assert process.stderr.splitlines()[-1].startswith("error: the verification failed at bank-001")
+
+
+def test_bank_with_other_data_sends_no_term(workspace):
+    write_silos(workspace.data_directory, create_table(150, seed=1), (90, 60))
+    with pytest.raises(DuotrainError, match="differs from the data that the run began with"):
+        verify_distributed(workspace)
+    results = [read_result(workspace.run_directory / name) for name in (SILO, "bank-001")]
+    assert {result.state for result in results if result} == {"incomplete"}
+
+
+@pytest.mark.parametrize(
+    ("has_consent", "expected_text"),
+    [(False, "pass --allow-gradient-sharing"), (True, "has no released model")],
+)
+def test_bank_needs_consent_and_a_model(workspace, has_consent, expected_text):
+    run = workspace.run_directory
+    (run / SILO / MODEL_FILE_NAME).unlink()
+    assert expected_text in run_bank(workspace, has_consent)
+    assert not (get_verification_directory(run / SILO) / "verification.json").exists()
+
+
+def test_bank_refuses_to_compute_the_model_of_a_trial_run(workspace):
+    write_job(
+        workspace.job_path, {"data": {"validation_fraction": 0.1}, "training": {"trial": True}}
+    )
+    assert "a trial run has no model to verify" in run_bank(workspace, has_consent=True)
+
+
+def test_early_stop_must_follow_from_the_replay(workspace):
+    model = read_model(workspace.run_directory / MODEL_FILE_NAME)
+    stopped, continuing = Outputs(model, {}, True), Outputs(model, {}, False)
+    assert "stopped early" in stopped.describe_difference(continuing)
+    assert stopped.describe_difference(stopped) is None
+
+
+def test_central_replay_accepts_a_server_state_directory(workspace, tmp_path, capsys):
+    def run_verify(directory, *options):
+        arguments = *workspace.get_arguments()[:-1], directory, *options
+        return run_command(["verify", *map(str, arguments)])
+
+    assert run_verify(workspace.run_directory / "helper") == 0
+    copy = shutil.copytree(workspace.run_directory / "helper", tmp_path / "server")
+    model_path = workspace.run_directory / SILO / MODEL_FILE_NAME
+    assert run_verify(copy) == 2
+    assert "with --model" in capsys.readouterr().err
+    assert run_verify(copy, "--model", model_path) == 0
+    change_mean(model_path)
+    assert run_verify(copy, "--model", model_path) == 2
+
+
+@pytest.mark.parametrize(
+    "name",
+    [
+        "2c5c32f/categorical",
+        "6bd944d/adam_deferred",
+        "d26514a/holdout_warm_start",
+        "d26514a/module",
+        "d26514a/server_only_rewound",
+    ],
+)
+def test_run_of_an_earlier_release_passes(tmp_path, monkeypatch, name):
+    monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[2]), prepend=os.pathsep)
+    results = verify_distributed(extract_run(name, tmp_path))
+    assert {(result.state, result.reason) for result in results} == {("passed", "")}

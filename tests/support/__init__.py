@@ -1,0 +1,1 @@
+"""Harnesses, oracles and example data that several tests share."""

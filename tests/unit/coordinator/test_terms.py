@@ -1,0 +1,49 @@
+"""The counting of votes. tests/simulation/test_standbys.py runs the rules on whole nodes."""
+
+import itertools
+
+import pytest
+
+from duotrain.coordinator.standby.terms import StoredTerm, TermMachine
+from duotrain.errors import DiskFullError
+from duotrain.protocol.standby_messages import Vote
+
+
+def count_votes(replica_index, votes, term, store_term=lambda term: None):
+    machine = TermMachine(replica_index, len(votes), term, store_term)
+    machine.votes = dict(enumerate(votes))
+    machine.count_votes()
+    return machine
+
+
+@pytest.mark.parametrize("silo_count", range(1, 7))
+def test_no_votes_elect_both_and_complete_votes_elect_one(silo_count):
+    for choices in itertools.product([0, 1, None], repeat=silo_count):
+        votes = [Vote(3, choice) for choice in choices]
+        winner_count = sum(count_votes(index, votes, StoredTerm(3)).is_alone for index in (0, 1))
+        assert winner_count <= 1
+        assert winner_count or None in choices
+
+
+@pytest.mark.parametrize(
+    ("term", "is_elected"),
+    [(StoredTerm(), True), (StoredTerm(3, is_candidate=False), False), (StoredTerm(4), False)],
+)
+def test_votes_count_only_until_the_coordinator_has_left_their_term(term, is_elected):
+    assert count_votes(1, [Vote(3, 1)], term).is_alone == is_elected
+
+
+def test_term_that_cannot_be_stored_gives_no_right():
+    def store_term(term):
+        raise DiskFullError("full")
+
+    machine = TermMachine(0, 1, StoredTerm(), store_term)
+    with pytest.raises(DiskFullError):
+        machine.begin_term(1)
+    assert (machine.is_active, machine.term) == (False, StoredTerm())
+
+
+def test_coordinators_with_empty_disks_continue_after_the_term_of_most_banks():
+    machine = count_votes(0, [Vote(7), Vote(7), Vote(2**61)], StoredTerm())
+    assert machine.is_term_obsolete()
+    assert machine.get_newest_number() == 7

@@ -1,0 +1,162 @@
+"""The division of rows and parameter tasks among routes and workers."""
+
+from collections import Counter
+from types import SimpleNamespace
+
+import pytest
+from hypothesis import given
+from hypothesis import strategies as st
+
+from duotrain.config.consortium import Address
+from duotrain.config.job_file import parse_job
+from duotrain.data.synthetic.profiles import PROFILES, format_job
+from duotrain.training.placement.topology import (
+    CHUNK_ROW_COUNT,
+    FUSED_CHUNK_ROW_COUNT,
+    LOCAL_CHUNK_ROW_COUNT,
+    MAX_ROUTE_COUNT,
+    MAX_UNGROUPED_SILO_COUNT,
+    Topology,
+    choose_chunk_row_count,
+    choose_dealers,
+    split_chunks,
+    split_evenly,
+)
+
+table_sizes = st.lists(st.integers(1, 10) | st.integers(1, 10**9), min_size=1, max_size=60)
+batch_sizes = st.integers(1, 65536)
+worker_counts = st.integers(1, 32)
+
+
+def assign_routes(sizes, batch_size, worker_count):
+    topology = Topology(sizes, batch_size, worker_count, 1)
+    return [[first for first, _ in pairs] for pairs in topology.routes]
+
+
+def list_indexes(spans):
+    return [index for span in spans for index in range(span.start, span.stop)]
+
+
+@given(st.integers(0, 2000), st.integers(1, 40))
+def test_even_spans_cover_each_index_once(size, count):
+    spans = split_evenly(size, count)
+    assert len(spans) == count
+    assert list_indexes(spans) == list(range(size))
+    assert {span.stop - span.start for span in spans} <= {size // count, size // count + 1}
+
+
+@given(st.integers(0, 5000))
+def test_chunks_cover_each_row_once_and_are_bounded(row_count):
+    spans = split_chunks(row_count)
+    assert list_indexes(spans) == list(range(row_count))
+    assert all(0 < span.stop - span.start <= CHUNK_ROW_COUNT for span in spans)
+
+
+@pytest.mark.parametrize(
+    ("helper_host", "layer_type", "expected_count"),
+    [
+        ("first", '"linear"', LOCAL_CHUNK_ROW_COUNT),
+        ("second", '"linear"', CHUNK_ROW_COUNT),
+        ("first", '"torch", factory = "modules:Block"', CHUNK_ROW_COUNT),
+    ],
+)
+def test_chunks_are_larger_only_on_one_host_without_torch(helper_host, layer_type, expected_count):
+    text = format_job("demo", PROFILES["demo"], 7, 10).replace('"linear"', layer_type, 1)
+    orchestrator, helper = (
+        SimpleNamespace(workers=[Address(host, 7000)]) for host in ("first", helper_host)
+    )
+    consortium = SimpleNamespace(servers=[orchestrator, helper])
+    assert choose_chunk_row_count(parse_job(text), consortium) == expected_count
+
+
+@given(table_sizes, batch_sizes, worker_counts)
+def test_every_silo_has_routes_and_no_worker_is_needlessly_idle(sizes, batch_size, worker_count):
+    routes = assign_routes(sizes, batch_size, worker_count)
+    assert len(routes) == len(sizes)
+    assert all(1 <= len(workers) <= MAX_ROUTE_COUNT for workers in routes)
+    used_workers = {worker for workers in routes for worker in workers}
+    assert used_workers == set(range(min(worker_count, sum(map(len, routes)))))
+    route_counts = [count for _, count in sorted(zip(sizes, map(len, routes), strict=True))]
+    assert route_counts == sorted(route_counts)
+
+
+def test_equal_silos_load_the_workers_equally():
+    routes = assign_routes([1000] * 24, 4096, 6)
+    assert Counter(worker for workers in routes for worker in workers) == dict.fromkeys(range(6), 4)
+
+
+@given(st.data(), table_sizes, batch_sizes, worker_counts)
+def test_each_silo_has_one_listed_collector_per_owner(data, sizes, batch_size, worker_count):
+    owner_count = data.draw(st.integers(1, worker_count))
+    topology = Topology(sizes, batch_size, worker_count, owner_count)
+    workers = [pair[0] for group in topology.groups for pair in group]
+    assert workers == list(range(len(topology.groups) * owner_count))
+    assert len(workers) <= worker_count
+    assert all(first == second for group in topology.groups for first, second in group)
+    assert topology.groups[0] == topology.owners
+    assert len(topology.groups) == 1 or len(sizes) > MAX_UNGROUPED_SILO_COUNT
+    assert all(topology.get_collectors(index) in topology.groups for index in range(len(sizes)))
+
+
+def test_many_equal_silos_load_the_collector_groups_equally():
+    topology = Topology([1000] * 64, 4096, 8, 2)
+    collectors = Counter(topology.get_collectors(index)[1][0] for index in range(64))
+    assert collectors == dict.fromkeys([1, 3, 5, 7], 16)
+
+
+def test_each_server_divides_its_work_by_its_own_weights():
+    topology = Topology([1000] * 16, 4096, 4, 4, [[4, 4, 0, 0], [1, 1, 2, 4]])
+    routes = [pair for pairs in topology.routes for pair in pairs]
+    assert Counter(first for first, _ in routes) == {0: 8, 1: 8}
+    assert Counter(second for _, second in routes) == {0: 2, 1: 2, 2: 4, 3: 8}
+    assert Counter(first for first, _ in topology.owners) == {0: 2, 1: 2}
+
+
+@given(
+    st.dictionaries(st.integers(0, 60), st.integers(0, 4096), min_size=1),
+    st.lists(st.integers(1, 500), max_size=40),
+)
+def test_only_participants_deal_and_no_dealer_could_pass_a_task_on(row_counts, task_costs):
+    dealers = choose_dealers(row_counts, task_costs, dict.fromkeys(row_counts, 1))
+    loads = dict(row_counts)
+    assert set(dealers) <= row_counts.keys()
+    tasks = list(zip(dealers, task_costs, strict=True))
+    for dealer, cost in tasks:
+        loads[dealer] += cost
+    assert all(loads[dealer] - cost <= min(loads.values()) for dealer, cost in tasks)
+
+
+def test_the_costliest_task_goes_to_the_silo_with_the_fewest_rows():
+    assert choose_dealers({0: 300, 1: 100, 2: 200}, [10, 500, 150], {0: 1, 1: 1, 2: 1}) == [0, 1, 2]
+
+
+@pytest.mark.parametrize(
+    ("layer_type", "expected_count"),
+    [('"linear"', FUSED_CHUNK_ROW_COUNT), ('"torch", factory = "modules:Block"', CHUNK_ROW_COUNT)],
+)
+def test_fused_chunks_are_smaller_on_several_machines_without_torch(layer_type, expected_count):
+    text = format_job("demo", PROFILES["demo"], 7, 10).replace('"linear"', layer_type, 1)
+    servers = [
+        SimpleNamespace(workers=[Address(name, 2), Address(f"{name}-2", 2)])
+        for name in ("first", "second")
+    ]
+    consortium = SimpleNamespace(servers=servers, helper=servers[1], silos=[])
+    assert choose_chunk_row_count(parse_job(text), consortium, is_fused=True) == expected_count
+
+
+def test_routes_spread_over_the_pairs_of_machines():
+    sizes, machines = [10**6 // rank for rank in range(1, 15)], [[0, 1, 2, 3] * 2] * 2
+    topology = Topology(sizes, 4096, 8, 8, [[4] * 8] * 2, machines)
+    paths = Counter((first % 4, second % 4) for pairs in topology.routes for first, second in pairs)
+    assert len(paths) >= 12
+    assert paths[0, 0] <= 1  # The coordinators use this path.
+    assert len({first % 4 for first, _ in topology.routes[0]}) == 4
+
+
+@given(st.data(), table_sizes, batch_sizes, st.integers(1, 8))
+def test_worker_with_weight_zero_gets_no_work_on_any_machines(data, sizes, batch_size, count):
+    values = st.lists(st.integers(0, 4), min_size=count, max_size=count)
+    weights = [data.draw(values.filter(any)) for _ in range(2)]
+    topology = Topology(sizes, batch_size, count, count, weights, [data.draw(values)] * 2)
+    for pairs in *topology.routes, *topology.groups:
+        assert all(weights[0][first] and weights[1][second] for first, second in pairs)
