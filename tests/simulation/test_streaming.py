@@ -10,8 +10,8 @@ from msgspec.structs import replace
 
 from duotrain.config.run_rules import RunRules
 from duotrain.coordinator.attempt import CoordinatorAttempt
-from duotrain.coordinator.planner import StragglerPolicy
-from duotrain.coordinator.progress_watchdog import MIN_ATTEMPT_TIMEOUT_SECONDS
+from duotrain.coordinator.planning.planner import StragglerPolicy
+from duotrain.coordinator.planning.progress_watchdog import MIN_ATTEMPT_TIMEOUT_SECONDS
 from duotrain.coordinator.range_checks import RangeChecks
 from duotrain.errors import RangeError
 from duotrain.protocol import release_policy
@@ -20,7 +20,7 @@ from duotrain.silo.attempt import SiloAttempt
 from duotrain.silo.executor.attempt import ExecutorAttempt
 from duotrain.silo.release_reader import ReleaseReader
 from duotrain.silo.streamed_attempt import StreamedAttempt
-from duotrain.silo.term_sharing import TermSharing
+from duotrain.silo.sums.term_sharing import TermSharing
 from duotrain.training import passes, row_memory
 from duotrain.worker.attempt_queue import MAX_RUNNING_STEP_COUNT
 from duotrain.worker.process import Worker
@@ -174,11 +174,11 @@ def test_later_uploads_do_not_hide_a_stalled_step_from_the_watchdog(monkeypatch)
     stalled_step, lost_ids = 20, []
     send_seeds, wait_for_uplink = TermSharing.send_seeds, StreamedAttempt._wait_for_uplink
 
-    def lose_seeds(sharing):
+    def lose_seeds(sharing, rates):
         if sharing._attempt.step == stalled_step and not lost_ids:
             lost_ids.append(sharing._attempt.id)
         else:
-            send_seeds(sharing)
+            send_seeds(sharing, rates)
 
     async def upload_slowly(attempt):
         await wait_for_uplink(attempt)

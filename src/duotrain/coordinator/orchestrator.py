@@ -14,20 +14,19 @@ from typing import Any, cast
 
 from duotrain.commit.errors import SessionError
 from duotrain.commit.record import Record
-from duotrain.concurrency import discard_futures, run_all, run_first
 from duotrain.coordinator.attempt import CoordinatorAttempt, ServerContext
 from duotrain.coordinator.attempt_failures import AttemptFailures
-from duotrain.coordinator.failure_detector import TICK_SECONDS
-from duotrain.coordinator.membership import Membership
-from duotrain.coordinator.party_waits import PartyWaits
-from duotrain.coordinator.planner import Plan, StragglerPolicy
-from duotrain.coordinator.progress_watchdog import ProgressWatchdog
-from duotrain.coordinator.record_stream import SiloLink
+from duotrain.coordinator.planning.membership import Membership
+from duotrain.coordinator.planning.party_waits import PartyWaits
+from duotrain.coordinator.planning.planner import Plan, StragglerPolicy
+from duotrain.coordinator.planning.progress_watchdog import ProgressWatchdog
+from duotrain.coordinator.planning.retry_policy import RetryPolicy
+from duotrain.coordinator.planning.stream_planner import StreamPlanner
+from duotrain.coordinator.planning.top_up import TopUpBase
 from duotrain.coordinator.release_gate import ReleaseGate
-from duotrain.coordinator.retry_policy import RetryPolicy
+from duotrain.coordinator.silos.failure_detector import TICK_SECONDS
+from duotrain.coordinator.silos.record_stream import SiloLink
 from duotrain.coordinator.step_timing import StepTimingLog
-from duotrain.coordinator.stream_planner import StreamPlanner
-from duotrain.coordinator.top_up import TopUpBase
 from duotrain.errors import ConfigError, DuotrainError, RangeError
 from duotrain.monitoring.wait_report import WaitFilter, WaitForwarder
 from duotrain.protocol import messages
@@ -37,19 +36,20 @@ from duotrain.protocol.top_ups import allows_top_ups
 from duotrain.ring.types import WORD_BYTES
 from duotrain.runtime.links import ExclusiveLink, refuse_message
 from duotrain.runtime.options import NodeOptions
+from duotrain.system.concurrency import discard_futures, run_all, run_first
 from duotrain.training.bank_metrics import check_evaluation_rows
-from duotrain.training.plan_history import PLAN_REFUSAL
-from duotrain.training.programs import UPDATE_KINDS, list_parameter_tasks
-from duotrain.training.schedule import ChainHead, Kind, get_next_kind, get_stop_step
-from duotrain.training.sealed_state import get_attempt_origin
-from duotrain.training.step_cost import count_term_bytes
-from duotrain.training.sum_encoding import choose_sum_bit_count
-from duotrain.training.topology import (
+from duotrain.training.continued_runs.sealed_state import get_attempt_origin
+from duotrain.training.placement.plan_history import PLAN_REFUSAL
+from duotrain.training.placement.topology import (
     MAX_WORKER_WEIGHT,
     choose_chunk_row_count,
     is_remote,
     list_worker_machines,
 )
+from duotrain.training.programs import UPDATE_KINDS, list_parameter_tasks
+from duotrain.training.schedule import ChainHead, Kind, get_next_kind, get_stop_step
+from duotrain.training.step_cost import count_term_bytes
+from duotrain.training.sum_encoding import choose_sum_bit_count
 
 PIPELINE_DEPTH = 3
 """Open attempts. There is one less if plans can change, because each pause discards them."""
@@ -89,7 +89,8 @@ class OpenAttempt:
         self.begin_time: float | None = None
 
     def fail(self, failure: messages.Failure, link: SiloLink | None = None) -> None:
-        if self.plan is not None and not self.failure.done():
+        """A silo's failure does not end a final attempt, whose retry would wait for that silo."""
+        if self.plan is not None and not self.failure.done() and not (link and self.is_plan_final):
             self.failed_link = link
             self.failure.set_result(failure)
 
@@ -527,7 +528,8 @@ class Orchestrator:
     async def _finalize_plan(self, attempt: OpenAttempt, execution: CoordinatorAttempt) -> None:
         """Wait until no silo's pause can delay the commit."""
         await execution.has_results.wait()
-        if attempt in self._attempts:  # The cancellation arrives some iterations after a drop.
+        # The cancellation arrives some iterations after a failure or a drop.
+        if attempt in self._attempts and not attempt.failure.done():
             attempt.is_plan_final = True
             self._context.peer.send(messages.FinalizePlan(execution.attempt.id))
             write = execution.finalize_plan()
@@ -575,6 +577,11 @@ class Orchestrator:
     def _handle_failure(self, failure: messages.Failure, link: SiloLink | None = None) -> None:
         for attempt in self._find_attempts(failure.attempt_id):
             attempt.fail(failure, link)
+        if self._base and self._base.awaits_upload(failure.attempt_id, link):
+            self._base = None
+        for attempt in self._attempts:
+            if attempt.base and attempt.base.awaits_upload(failure.attempt_id, link):
+                attempt.fail(failure, link)
 
     def _handle_sum_overflow(self, link: SiloLink, attempt_id: bytes) -> None:
         reason = f"{link.name} reports that {SUM_OVERFLOW}; the run continues with 64 bits"

@@ -17,17 +17,9 @@ import msgspec
 from duotrain.commit.fingerprints import FingerprintLog
 from duotrain.commit.silo_head import SiloDisk, SiloHeadStore
 from duotrain.compatibility.positional_split import list_holdout_warnings
-from duotrain.concurrency import (
-    Notifier,
-    create_thread_pool,
-    run_all,
-    run_first,
-    run_in_daemon_thread,
-)
 from duotrain.config.job_file import get_job_hash
 from duotrain.config.run_rules import SETUP_VERSION
 from duotrain.errors import DataError, HaltError, RangeError, StorageError, quote_claim
-from duotrain.exit_status import is_transient_error
 from duotrain.model_file import resolve_run_rules
 from duotrain.monitoring.monitor import Monitor
 from duotrain.monitoring.wait_report import SiloStatus, publish_disk_fault, replace_unknown_names
@@ -67,27 +59,35 @@ from duotrain.silo.executor.messages import (
 )
 from duotrain.silo.final_metrics import needs_final_metrics, store_final_metrics
 from duotrain.silo.follower import SiloFollower
-from duotrain.silo.head_sync import sync_heads
-from duotrain.silo.narrow_terms import NarrowTermCheck
-from duotrain.silo.plan_writer import PlanWriter
-from duotrain.silo.profile_log import ProfileLog
 from duotrain.silo.range_checks import CheckOpener
 from duotrain.silo.release_reader import ReleaseReader
-from duotrain.silo.released_sums import ReleasedSums
 from duotrain.silo.session_configs import check_session_configs, get_table_counts
 from duotrain.silo.setup_version import (
     OtherSetupVersion,
     run_with_setup_version,
     select_previous_version,
 )
+from duotrain.silo.state_files.head_sync import sync_heads
+from duotrain.silo.state_files.plan_writer import PlanWriter
+from duotrain.silo.state_files.profile_log import ProfileLog
+from duotrain.silo.state_files.table_digest import TableDigestFile, compute_table_digest
 from duotrain.silo.streamed_attempt import StreamedAttempt
-from duotrain.silo.table_digest import TableDigestFile, compute_table_digest
-from duotrain.silo.validation_sums import SUMMARY_KEY
-from duotrain.training.plan_history import PlanHistory
-from duotrain.training.silo_data import DataSummary
+from duotrain.silo.sums.narrow_terms import NarrowTermCheck
+from duotrain.silo.sums.released_sums import ReleasedSums
+from duotrain.silo.sums.validation_sums import SUMMARY_KEY
+from duotrain.system.concurrency import (
+    Notifier,
+    create_thread_pool,
+    run_all,
+    run_first,
+    run_in_daemon_thread,
+)
+from duotrain.system.exit_status import is_transient_error
+from duotrain.training.continued_runs.warm_start import check_output_directories
+from duotrain.training.placement.plan_history import PlanHistory
+from duotrain.training.placement.topology import is_remote
+from duotrain.training.silo_rows.silo_data import DataSummary
 from duotrain.training.sum_encoding import choose_sum_bit_count
-from duotrain.training.topology import is_remote
-from duotrain.training.warm_start import check_output_directories
 
 
 async def run_silo(
@@ -169,6 +169,7 @@ class Silo:
         self._has_reached_server = False
         self._finish_sender: Connection | None = None
         self._announced_indexes: dict[bytes, int] = {}
+        self._retained_id: bytes | None = None
         self._checks = CheckOpener(self._model, monitor, self._broadcast, heads.get_run_id)
         self._is_exiting = asyncio.Event()
         self._exit_error: Exception | None = None
@@ -186,7 +187,7 @@ class Silo:
         table_digest = compute_table_digest(self._options.identity.storage_key, *digests)
         state_directory = self._options.state_directory
         self._profile_log = ProfileLog(self._options.job, state_directory, summary, table_digest)
-        await run_in_daemon_thread(self._profile_log.publish_profile)
+        await self._profile_log.publish_profile()
         self._digest_file = TableDigestFile(state_directory, table_digest)
         is_finished = bool(self._follower.export_hash) and self._compare_stored_digest()
 
@@ -292,10 +293,8 @@ class Silo:
             warnings = list_holdout_warnings(
                 self._follower.state.split, self._options.identity.name
             )
-            await run_in_daemon_thread(
-                lambda: self._profile_log.publish_comparison(
-                    statistics, setup_sum, self._follower.heads.setup_hash, warnings
-                )
+            await self._profile_log.publish_comparison(
+                statistics, setup_sum, self._follower.heads.setup_hash, warnings
             )
             await run_in_daemon_thread(lambda: self._data.open_tables(statistics))
             mean, std = statistics.mean.tolist(), statistics.std.tolist()
@@ -358,6 +357,7 @@ class Silo:
             while connections:
                 connections.pop().close()
             self._checks.discard_shares()
+            self._retained_id = None
             for attempt_id in list(self._attempts):
                 self._close_attempt(attempt_id)
 
@@ -490,6 +490,8 @@ class Silo:
                     reason = "a silo was told that the attempt is closed"
                     self._connections[0].send(messages.Failure(attempt_id, reason))
                 self._close_attempt(attempt_id, is_retained=is_retained)
+                if is_retained:
+                    self._retained_id = attempt_id
             case messages.Ping() if self._context and connection.peer_role == "orchestrator":
                 self._context.executors.ping_executors(
                     functools.partial(self._send_pong, connection)
@@ -601,6 +603,8 @@ class Silo:
             index = self._announced_indexes.get(event.attempt_id, 0)
             self._checks.report_failure(messages.FailedCheck(index, event.reason))
             return
+        if isinstance(event, messages.Failure) and event.attempt_id == self._retained_id:
+            self._connections[0].send(event)
         for attempt_id, (attempt, _) in self._attempts.items():
             if isinstance(event, SumReady):
                 if event.attempt_id == attempt_id:
