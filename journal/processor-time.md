@@ -114,6 +114,21 @@ The time now changes above 32 bits. With the float64 kernels it changes above 28
 | The bits above 37 in an opening's last words | By reading: those words are sent whole, and their pad and mask have 64 uniform bits |
 | Proportional set size of 30 `many-silos` silos after 200 steps, MB | Median 46 to 47, against 45 with 7680aa2. The largest process, a silo with 1,000 rows per step, has 59 to 61, against 63 |
 
+## One host against d26514a
+
+`benchmarks/main_job.py local WORK --runs 1 --seed 61 --rows 500000 --steps 120`, with each commit's own script, on a 32-core AMD EPYC with AVX2 that ran nothing else.
+Rates are steps per minute, with the CPU seconds of steal in parentheses. Every digest was right. The last pair's steal includes a following run with 1,000 banks.
+
+| d26514a | 935cfabe | Ratio |
+|---|---|---|
+| 470 (157) | 686 (29) | 1.46 |
+| 643 (34) | 613 (72) | 0.95 |
+| 661 (24) | 745 (6) | 1.13 |
+| 747 (2) | 798 (0) | 1.07 |
+| 792 (3) | 782 (22) | 0.99 |
+
+The median is 1.07, which misses the target of 1.15. Steal explains much of the spread, and the pair with the least also has 1.07.
+
 ## Next steps
 
 The profile is flat, and the largest part is now the messages. With 14 banks the nodes send about 2,000 per step, and the workers spend about 100 us on each that they send or receive.

@@ -128,3 +128,44 @@ gives a second sum in every release. Letting banks refuse another plan is weaker
 
 - The helper refuses a deferred final plan while it has lost its plans and three of the five largest banks have reported empty disks. A restart of either coordinator should end that, because the banks then report again.
 - A bank that has sent `Done` can be found late a few iterations of the event loop before the plan becomes final. The step then waits for that bank's pause.
+
+## Shares with digests
+
+The first runs were stopped after a few pauses, so they had no digest and an uncertain share. `--whole-run` now keeps one fault going from step 30 until 20 steps before the end.
+These are all runs of 935cfabe on a 32-core AMD EPYC with AVX2 that ran nothing else, in order, with [the manual's commands](../docs/slow-banks.md#many-banks). Every digest was right.
+Steal is in CPU seconds, over the whole run.
+
+| Banks | Run | Steps per minute | Measured seconds | CPU s per step | Aborts | Longest gap | Steal |
+|---|---|---|---|---|---|---|---|
+| 140 | `wait` | 629 | 22 | 2.10 | 0 | 0.17 s | 58 |
+| 140 | `defer`, pauses | 519 | 50 | 2.35 | 9 | 0.31 s | 80 |
+| 140 | `wait` | 605 | 23 | 2.18 | 0 | 0.16 s | 45 |
+| 140 | `defer`, pauses | 557 | 46 | 2.22 | 12 | 0.29 s | 47 |
+| 140 | `wait` | 714 | 19 | 1.97 | 0 | 0.13 s | 4 |
+| 1,000 | `wait` | 133 | 9 | 10.8 | 0 | 0.75 s | 3 |
+| 140 | `defer`, pauses | 592 | 44 | 2.18 | 10 | 0.27 s | 11 |
+| 1,000 | `defer`, pauses | 78 | 42 | 14.5 | 36 | 1.43 s | 3 |
+
+**Both targets are missed: 83% against 92%, and 59% against 70%.** The earlier 108% at 140 banks did not repeat. No fix was tried.
+
+- **140 banks.** A gap with an abort takes about 0.24 s, so the aborts cost 3 to 4%. In the last pair, the other steps take 98 ms against 84, and a step's CPU time is 11% higher.
+  Faster retries alone cannot reach the target. These runs do not separate the cost of deferred plans from that of the delayed successor.
+- **1,000 banks.** 55 steps had 36 aborts. An abort comes after about 0.25 s, and the retry takes about 0.5 s, against 0.45 s for a step under `wait`. So a top-up saves little time over a step.
+- **Profile** of a run with pauses at 1,000 banks, on a shared Intel Xeon (150 steps per minute, 24 aborts, longest gap 0.65 s). `_announce` has 41% of the orchestrator's samples, against 24% under `wait`.
+  In four small banks, the write of the plan file has as many samples as `SiloAttempt.run`. Samples include time in system calls.
+
+Next: trace one top-up at 1,000 banks, and make a bank's plan write cheaper than the replacement of a file.
+
+### `wait` at 1,000 banks against d26514a
+
+`benchmarks/main_job.py local --profile many-silos --silos 1000 --rows 250000`, one pair per machine, with right digests.
+
+| Machine | Steps | Commit | Steps per minute | Start-up | Note |
+|---|---|---|---|---|---|
+| Idle AMD EPYC | 50 | d26514a | 133 | 61 s | 3 s of steal |
+| Idle AMD EPYC | 50 | 935cfabe | 120 | 81 s | 22 s of steal |
+| Shared Intel Xeon, with a profiler | 85 | d26514a | 125 | 46 s | The banks take 6.1 CPU s per step |
+| Shared Intel Xeon, with a profiler | 85 | 935cfabe | 169 | 53 s | 7.6. The run with pauses took 6.0 |
+
+The rates disagree, so a regression is neither shown nor excluded. Start-up is longer in both pairs, and its cause is unknown.
+The 25 s stall did not recur in six runs of 935cfabe at 1,000 banks. One was `defer` without pauses on the shared machine: 124 steps per minute, longest gap 0.71 s. Its cause stays unknown.
