@@ -158,14 +158,17 @@ Next: trace one top-up at 1,000 banks, and make a bank's plan write cheaper than
 
 ### `wait` at 1,000 banks against d26514a
 
-`benchmarks/main_job.py local --profile many-silos --silos 1000 --rows 250000`, one pair per machine, with right digests.
+`benchmarks/main_job.py local --profile many-silos --silos 1000 --rows 250000`, one pair per machine. Every finished run had the right digest.
 
 | Machine | Steps | Commit | Steps per minute | Start-up | Note |
 |---|---|---|---|---|---|
 | Idle AMD EPYC | 50 | d26514a | 133 | 61 s | 3 s of steal |
 | Idle AMD EPYC | 50 | 935cfabe | 120 | 81 s | 22 s of steal |
+| Another idle AMD EPYC | 50 | d26514a | 114 | 69 s | 114 s of steal |
+| Another idle AMD EPYC | 50 | 935cfabe | None | | Ran first, and was stopped at a timeout of 155 s, with 723 s of steal |
 | Shared Intel Xeon, with a profiler | 85 | d26514a | 125 | 46 s | The banks take 6.1 CPU s per step |
 | Shared Intel Xeon, with a profiler | 85 | 935cfabe | 169 | 53 s | 7.6. The run with pauses took 6.0 |
 
-The rates disagree, so a regression is neither shown nor excluded. Start-up is longer in both pairs, and its cause is unknown.
-The 25 s stall did not recur in six runs of 935cfabe at 1,000 banks. One was `defer` without pauses on the shared machine: 124 steps per minute, longest gap 0.71 s. Its cause stays unknown.
+The rates disagree, so a regression is neither shown nor excluded. Start-up is longer in both finished pairs, and its cause is unknown.
+The 25 s stall did not recur in the six finished runs of 935cfabe at 1,000 banks. The stopped run left no output, so it may have stalled.
+One of the six was `defer` without pauses on the shared machine: 124 steps per minute, longest gap 0.71 s. The stall's cause stays unknown.
