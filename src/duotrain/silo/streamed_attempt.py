@@ -68,6 +68,9 @@ class StreamedAttempt(SiloAttempt):
     def _can_run_ahead(self) -> bool:
         """Only the helper can check an uncommitted parent that omits this silo."""
         context = self._context
+        release = context.follower.releases.release
+        if release and release.is_validation and release.step < self.attempt.step:
+            return False  # A step that has yet to be applied may discard it.
         head = get_chain_head(context.follower.record)
         if not may_precede_parent(context.model.job, head, self.attempt):
             return False

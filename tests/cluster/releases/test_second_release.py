@@ -269,3 +269,17 @@ def test_halt_advises_no_end_that_the_minimums_or_the_run_table_refuse(tmp_path)
         run.set_run_table(release_step=5)
         start_until_step(run, None)
         assert run.finish()["model_digest"] == run.workspace.compute_reference_digest(5)
+
+
+def test_bank_that_lacks_the_steps_after_an_interrupted_release_catches_up_first(tmp_path):
+    with create_private_run(tmp_path) as run:
+        interrupt_release(run, 2)
+        run.nodes[REFUSING_NAME].flags[CONSENT_FLAG] = True
+        train_until_step(run, 2)
+        directory = run.get_state_directory(REFUSING_NAME)
+        shutil.copytree(directory, tmp_path / "backup")
+        train_until_step(run, 5)
+        shutil.rmtree(directory)
+        shutil.copytree(tmp_path / "backup", directory)
+        run.nodes[REFUSING_NAME].flags[CONSENT_FLAG] = None
+        assert release_model(run, 8) == run.workspace.run_reference(8)

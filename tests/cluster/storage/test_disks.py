@@ -5,6 +5,7 @@ import contextlib
 import json
 import re
 import shutil
+import tempfile
 
 import numpy as np
 import pytest
@@ -40,7 +41,9 @@ def restore_directory(run, name):
 
 
 def empty_directory(run, name):
-    shutil.rmtree(run.get_state_directory(name))
+    """A rename is atomic, and a server's running workers still write their status files."""
+    directory = run.get_state_directory(name)
+    directory.rename(tempfile.mkdtemp(dir=run.control.directory))
 
 
 def create_file_damage(pattern, damage_content):
