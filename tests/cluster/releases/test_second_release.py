@@ -6,6 +6,7 @@ import time
 
 import pytest
 
+from duotrain.commit.record import SERVER_NAMES
 from duotrain.model_file import (
     MODEL_FILE_NAME,
     RESULT_FILE_NAME,
@@ -14,6 +15,7 @@ from duotrain.model_file import (
     read_result,
 )
 from duotrain.monitoring.status_files import read_node_status
+from duotrain.silo.state_files.release_store import RELEASE_FILE_NAME
 from support.fault_injection import runner
 from support.release_harness import (
     CONSENT_FLAG,
@@ -272,13 +274,18 @@ def test_halt_advises_no_end_that_the_minimums_or_the_run_table_refuse(tmp_path)
 
 
 def test_bank_that_lacks_the_steps_after_an_interrupted_release_catches_up_first(tmp_path):
-    with create_private_run(tmp_path) as run:
+    with create_private_run(tmp_path, "delay_records") as run:
         interrupt_release(run, 2)
         run.nodes[REFUSING_NAME].flags[CONSENT_FLAG] = True
-        train_until_step(run, 2)
         directory = run.get_state_directory(REFUSING_NAME)
+        run.control.set_step_limit(2)
+        for name in SERVER_NAMES:
+            run.nodes[name].flags["steps"] = None
+        run.start_nodes(*run.nodes)
+        run.wait_until((directory / RELEASE_FILE_NAME).exists, "the remembered validation")
+        run.stop_nodes(*run.nodes)
         shutil.copytree(directory, tmp_path / "backup")
-        train_until_step(run, 5)
+        train_until_step(run, 3)
         shutil.rmtree(directory)
         shutil.copytree(tmp_path / "backup", directory)
         run.nodes[REFUSING_NAME].flags[CONSENT_FLAG] = None

@@ -127,6 +127,17 @@ def assume_slow_links() -> None:
     RateEstimator.add_observation = lambda *_: None
 
 
+def delay_records() -> None:
+    """Not a bug: a silo gets its attempts while it still lacks the records after step 2."""
+
+    @wrap_function(Connection, "deliver_message")
+    def deliver_message(original, connection, message, payload):
+        if isinstance(message, messages.Release) and message.record.step > 2:
+            asyncio.get_running_loop().call_later(0.5, original, connection, message, payload)
+        else:
+            original(connection, message, payload)
+
+
 def divide_sums_on_slow_links() -> None:
     """Not a bug: uploads are paced, and the workers hold parts of each sum."""
     model.MAX_SILO_PART_SIZE = 16
@@ -235,6 +246,7 @@ PLANTED_BUGS = {
         upload_wrong_checkpoint,
         ignore_consent_at_orchestrator,
         ignore_consent_at_servers,
+        delay_records,
         omit_required_silos,
         end_run_without_export,
     )
