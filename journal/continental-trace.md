@@ -84,3 +84,47 @@ The largest bank's rows then took 85 ms to come back, of which the links' delays
 4. Do 16 parts per sum, or smaller chunks for all slow banks, shorten the step?
 5. Does `defer` keep the rate of `wait`, and does the run survive pauses and lost machines?
 6. Do the release ratios hold on every profile, and does `continental` run for 15 minutes under faults? The 14-bank profiles get 22 further machines, to run at the same time.
+
+## Noisy machines
+
+On machines E, the hypervisors withheld 0.2 to 2.5 cores per server machine, and up to half of a small bank's core. The job now had 61,036 `steps`, and so
+55-bit sums. Runs had 60 steps, and 0.2.0 made 38 per minute.
+
+| Code | Steps per minute | Kept |
+|---|---|---|
+| ccedb1d, where all 40 slow banks get small chunks | 79 (traced), 83 | Yes, but the gain is within the noise |
+| Only banks later than the median get them | 81, 76 | |
+| 16 parts per sum | 94, 70 | No: too noisy to show the expected 9 ms |
+| ccedb1d under `defer` | 73 (traced) | |
+| a445559, with the window's fix | 74, 82, 73 (traced) | Yes |
+| The same with equal worker weights | 70, 69 (traced) | No |
+| The same with a tolerance of 12 ms for the weights, in place of 3 | 82, 74 | No |
+
+**Wrong guess: the drifting weights do harm.** They reached [1, 4, 1, 4], but equal weights were slower.
+
+**A sum that is complete at once overflows every slow link.** In 11 of 46 steps the parts were complete within 120 ms, because a fast bank's term came last. In 9 of those, the workers retransmitted
+98 to 284 segments, and the last bank got the sum 300 to 470 ms later than its link allowed. The bank's window lets a round trip of parts leave together, which is twice the link's queue.
+
+| Option | Result |
+|---|---|
+| A smaller window | Not built. It idles the link for 40 ms in every step |
+| Kernel pacing of each part at half the rate | Not built. It adds 20 ms to every step, and still queues 435 kB |
+| Fast banks send their terms slowly | Not built. They would lose their lead, which keeps them out of the slow banks' way at the workers |
+| Each collector infers when part 0 was complete, from its terms' arrival times and the banks' rates, and delays its own part | Chosen: `worker/part_timer.py` |
+
+On machines F, where the largest bank was rarely last, it changed nothing: 96 and 107 with it, against 100 and 104. With 120 ms added to that bank's delay, it gave 81 and 92 against 80 and 65.
+Two pairs are weak evidence.
+
+## The result
+
+docs/performance.md has the pairs from F. The reference on the hosts' own data gave every digest. For `large-table` and Adam, the hosts' check first used a wrong expected value: one from other synthetic data,
+and one from 0.2.0, whose categories differ.
+
+| Target | Required | Measured | Next step |
+|---|---|---|---|
+| `continental` | 2.3 times 0.2.0; goal 128 per minute | 2.46; 96 per minute. About 2.0 on E | The links allow 135, and the median step is 75 to 140 ms above that. Serve slow banks' tasks first, and time 16 parts within one run |
+| `regional` | 1.4 | 1.13 | Shorten both cycles. The links allow about 1.6 |
+| `mixed`, Adam | 2.3 | 2.12 | Not traced |
+| `constrained` | No loss | 0.94 | Not traced. Dealing after the terms at all fast banks gave 121, 120 and 122, against 122, 115 and 120, and was not kept |
+
+Since long jobs got wider sums, a term has 53 or 55 bits in place of 48. That adds about a tenth to a slow bank's largest transfer.

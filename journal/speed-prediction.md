@@ -110,3 +110,14 @@ A processor term was considered and left out. It needs a timed run of both engin
 well tasks spread over cores, and a guess is not a bound. So on loopback the figure is far above any
 real rate, and the message says that it omits computation. The bound was not compared with runs on
 separate machines.
+
+## An estimate beside the bound
+
+On `continental` the bound is 162 steps per minute, and a run makes about 96. The bound takes the largest of a bank's transfers and round trips, but a
+[trace](continental-trace.md) shows that they follow one another. The estimate adds them up: the round trips, the servers' rounds, the rows' results and the sum.
+It multiplies the result by 1.25, a factor that was chosen by hand from earlier runs of six profiles.
+
+Later runs on other machines, with real `check --save` files, gave 111 against 96, 107 and 95 for `continental`, and 284 against 277, 223 and 250 for `mixed`.
+On the noisiest machines, with the same nominal links, runs made 73 to 82, so the estimate cannot hold within 25% everywhere. It knows nothing about processors.
+
+`check` probes all 18 addresses one after another, which takes a bank at 100 Mbit/s over 45 s.
