@@ -1,4 +1,4 @@
-"""Bytes and CPU seconds of one step's Announce and Release messages, with and without CompactPlan.
+"""Bytes and CPU seconds of a step's Announce and RecordDelivery, with and without CompactPlan.
 
     python benchmarks/control_traffic.py --silos 14 60 200 1000
 
@@ -19,7 +19,7 @@ from duotrain.config.job import Job
 from duotrain.data.batching.deferral import plan_step
 from duotrain.data.synthetic.generator import divide_rows
 from duotrain.protocol.data_messages import Message
-from duotrain.protocol.messages import Announce, Attempt, Release
+from duotrain.protocol.messages import Announce, Attempt, RecordDelivery
 from duotrain.protocol.plan_compression import PlanCompressor, PlanDeriver, PlanExpander
 from duotrain.training.placement.run_layout import RunLayout
 
@@ -44,7 +44,7 @@ def create_layout(silo_count: int, policy: str) -> RunLayout:
     return RunLayout(msgspec.convert(content, Job), divide_rows(silo_count, 2_000_000).tolist(), 1)
 
 
-def iterate_steps(layout: RunLayout) -> Iterator[tuple[Announce, Release]]:
+def iterate_steps(layout: RunLayout) -> Iterator[tuple[Announce, RecordDelivery]]:
     """Under `defer`, two random silos are late in each step."""
     generator, debts, digest = np.random.default_rng(0), [], bytes(32)
     for step in range(1, STEP_COUNT + 1):
@@ -61,7 +61,7 @@ def iterate_steps(layout: RunLayout) -> Iterator[tuple[Announce, Release]]:
             {"released": digest, "state": digest, "gradient": digest}, (bytes(16), bytes(16)),
             tuple(counts), tuple(debts), tags=(bytes(16), bytes(16)),
         )  # fmt: skip
-        yield Announce(attempt, bytes(16), bytes(16)), Release(record, digest, False)
+        yield Announce(attempt, bytes(16), bytes(16)), RecordDelivery(record, digest, False)
 
 
 def measure_steps(silo_count: int, policy: str, is_compact: bool) -> list[float]:

@@ -86,9 +86,9 @@ def run_check(arguments):
     exit_status = 0
     for check, messages in checks.find_violations(history, limits).items():
         is_ignored = arguments.ignore_timing and check in checks.TIMING_CHECKS
-        verdict = "pass" if not messages else "ignored" if is_ignored else "FAIL"
-        exit_status |= verdict == "FAIL"
-        print(f"{verdict:8}{check.__name__}", f"({len(messages)})" if messages else "")
+        check_result = "pass" if not messages else "ignored" if is_ignored else "FAIL"
+        exit_status |= check_result == "FAIL"
+        print(f"{check_result:8}{check.__name__}", f"({len(messages)})" if messages else "")
         for message in messages[:PRINTED_MESSAGE_COUNT]:
             print(f"{'':10}{message}")
     print(json.dumps(checks.measure_history(history, limits), indent=1))

@@ -174,7 +174,10 @@ class FaultInjector:
             return self.checker.reported_step and heal_time < self.world.scheduler.now
 
         self._triggers[silo] = Trigger(
-            lambda point: self._disconnect_coordinator(silo), "receive Release", 0.8, is_armed
+            lambda point: self._disconnect_coordinator(silo),
+            "receive RecordDelivery",
+            0.8,
+            is_armed,
         )
 
     def _disconnect_coordinator(self, silo):

@@ -7,7 +7,7 @@ import asyncio
 import contextlib
 from unittest import mock
 
-from duotrain.silo.release_reader import ReleaseReader
+from duotrain.silo.delivery_reader import RecordDeliveryReader
 from duotrain.training import sum_encoding
 from simulation.scenario import SERVER_NAMES, SILO_NAMES
 from simulation.scripted import start_run
@@ -24,10 +24,10 @@ def announce_step_during_a_skipping_replay():
 
     It has the sum of step 9 from the workers, but the weights of a step before 8.
     """
-    read_release = ReleaseReader.read_release
+    read_delivery = RecordDeliveryReader.read_delivery
 
-    async def read_delayed_release(reader, applied_index):
-        releases, masked = await read_release(reader, applied_index)
+    async def read_delayed_delivery(reader, applied_index):
+        releases, masked = await read_delivery(reader, applied_index)
         if releases[0].record.kind == "checkpoint" and masked is not None:
             await asyncio.sleep(DELAY_SECONDS)
         return releases, masked
@@ -35,7 +35,7 @@ def announce_step_during_a_skipping_replay():
     primary_names = [f"{name}.0" for name in SILO_NAMES]
     intervals = {"validation_interval": 8, "checkpoint_interval": 9}
     with (
-        mock.patch.object(ReleaseReader, "read_release", read_delayed_release),
+        mock.patch.object(RecordDeliveryReader, "read_delivery", read_delayed_delivery),
         start_run(step_count=11, batch_size=1, replica_counts=(2, 1, 1), **intervals) as run,
     ):
         standby, records = run.nodes["bank-000.1"], run.world.checker.reported_records

@@ -20,8 +20,8 @@ class Mutant(NamedTuple):
     """A schedule that always reaches the bug. It replaces the random ones."""
 
 
-_APPEND = "await self._host.call_store(self._store.append_record, proposal.encoded, True)"
-_ACKNOWLEDGE = "self._host.send_message(ChainAcknowledgement(proposal.record_hash))"
+_APPEND = "await self._io.call_store(self._store.append_record, proposal.encoded, True)"
+_ACKNOWLEDGE = "self._io.send_message(ChainAcknowledgement(proposal.record_hash))"
 _COMMIT = "await self._context.ledger.commit(record)"
 _ACCEPT_RECORD = "commit.silo_head:SiloHeadStore.accept_record"
 _COMMIT_RECORD = "coordinator.attempt:CoordinatorAttempt.commit_record"
@@ -63,7 +63,7 @@ MUTANTS = {
         ],
         run_script=schedules.announce_step_during_a_skipping_replay,
     ),
-    "leave_stale_weights_to_the_guard": Mutant(
+    "leave_stale_weights_to_the_check": Mutant(
         "did not use the weights of its parent",
         _TRUST_THE_LOG_POSITION,
         run_script=schedules.announce_step_during_a_skipping_replay,
@@ -135,7 +135,7 @@ MUTANTS = {
         [
             Edit(
                 "commit.replication.synchronization:Synchronization._fetch_payloads",
-                "host, store =",
+                "io, store =",
                 "return; _ =",
             )
         ],
@@ -156,7 +156,8 @@ MUTANTS = {
             Edit(
                 _COMMIT_RECORD,
                 _COMMIT,
-                "[link.connection.send(messages.Release(record, self._release_seed.key, False))"
+                "[link.connection.send("
+                "messages.RecordDelivery(record, self._release_seed.key, False))"
                 f" for link in self._context.silos.iterate_links()]; {_COMMIT}",
             )
         ],
@@ -197,7 +198,7 @@ MUTANTS = {
                 "worker.sums:Sums._add_messages",
                 "total += encoding.unpack(words, total.size)",
                 "total += encoding.unpack(words, total.size)"
-                ' * ((key, sender, self._work.attempt.step) != ("term", 1, 2))',
+                ' * ((key, sender, self._task_plan.attempt.step) != ("term", 1, 2))',
             ),
             Edit(
                 "worker.sums:Sums._sum_part",
@@ -387,7 +388,13 @@ MUTANTS = {
     ),
     "send_seeds_before_the_plan_is_final": Mutant(
         "two different sums",
-        [Edit("worker.sums:Sums._receive_seeds", "await work.mailbox.get(FinalizePlan)", "True")],
+        [
+            Edit(
+                "worker.sums:Sums._receive_seeds",
+                "await task_plan.mailbox.get(FinalizePlan)",
+                "True",
+            )
+        ],
         run_script=deferral_schedules.withhold_done,
     ),
     "finish_a_sum_before_the_parent_commits": Mutant(

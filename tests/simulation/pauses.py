@@ -217,7 +217,7 @@ class World:
             unfinished_links = set(plan.links)
             reason = await run_first(
                 self._compute_step(plan, unfinished_links, is_retry),
-                self.policy.wait_for_remedy("step", position, plan, unfinished_links),
+                self.policy.wait_for_retry_reason("step", position, plan, unfinished_links),
             )
             if reason:
                 outcome.abort_reasons.append(reason)
@@ -256,7 +256,7 @@ class World:
             end_time = max(get_finish_time(now, VALIDATION_SECONDS, s.pauses) for s in plan.links)
             reason = await run_first(
                 asyncio.sleep(end_time - now),
-                self.policy.wait_for_remedy("validation", position, plan, plan.links),
+                self.policy.wait_for_retry_reason("validation", position, plan, plan.links),
             )
             if not reason:
                 return

@@ -10,7 +10,7 @@ import threading
 import time
 from unittest import mock
 
-from duotrain.commit.fingerprints import FingerprintLog
+from duotrain.commit.fingerprints import SeedFingerprintLog
 from duotrain.commit.silo_head import SiloHeadStore
 from duotrain.coordinator.load_balancer import WorkerBalancer
 from duotrain.coordinator.silos.record_stream import SiloLink
@@ -151,7 +151,7 @@ def install_seams(world):
         _observe_method(MaskedSum, "add_part", observe_part),
         _share_tables("scan_table"),
         _share_tables("open_table"),
-        _observe_method(FingerprintLog, "append_seed", world.checker.observe_seed),
+        _observe_method(SeedFingerprintLog, "append_seed", world.checker.observe_seed),
         _observe_method(SiloState, "apply_step", world.checker.observe_sum),
         _observe_method(SiloState, "write_export", world.outputs.observe_export),
         _observe_method(SiloState, "prepare_step", observe_early_sum),

@@ -22,13 +22,13 @@ from simulation.test_retry_status import extend_computation
 
 def observe_plans(monkeypatch, observe):
     """observe gets the names of the replicas in each attempt that begins."""
-    wait_for_remedy = planner.StragglerPolicy.wait_for_remedy
+    wait_for_retry_reason = planner.StragglerPolicy.wait_for_retry_reason
 
     def observe_plan(policy, kind, position, plan, unfinished_links):
         observe([f"{link.name}.{link.hello.replica_index}" for link in plan.links])
-        return wait_for_remedy(policy, kind, position, plan, unfinished_links)
+        return wait_for_retry_reason(policy, kind, position, plan, unfinished_links)
 
-    monkeypatch.setattr(planner.StragglerPolicy, "wait_for_remedy", observe_plan)
+    monkeypatch.setattr(planner.StragglerPolicy, "wait_for_retry_reason", observe_plan)
 
 
 def pause_in_each_attempt(monkeypatch, run):

@@ -43,16 +43,16 @@ def test_long_steps_are_not_aborted(monkeypatch):
 
 @pytest.mark.parametrize("has_restart", [False, True])
 def test_replica_that_is_late_whenever_it_serves_is_left_out(monkeypatch, has_restart):
-    wait_for_remedy = planner.StragglerPolicy.wait_for_remedy
+    wait_for_retry_reason = planner.StragglerPolicy.wait_for_retry_reason
 
     def pause_serving_replica(policy, kind, position, plan, unfinished_links):
         if any(f"{link.name}.{link.hello.replica_index}" == REPLICA for link in plan.links):
             run.nodes[REPLICA].process.pause(0.7)
-        return wait_for_remedy(policy, kind, position, plan, unfinished_links)
+        return wait_for_retry_reason(policy, kind, position, plan, unfinished_links)
 
     with start_run(checkpoint_interval=1000, **REMEDIES["replica"]) as run:
         run.advance_by(5)
-        monkeypatch.setattr(planner.StragglerPolicy, "wait_for_remedy", pause_serving_replica)
+        monkeypatch.setattr(planner.StragglerPolicy, "wait_for_retry_reason", pause_serving_replica)
         run.wait_until(lambda: len(run.list_aborts()) == 3)
         if has_restart:
             run.restart_node(REPLICA)
@@ -120,7 +120,7 @@ def test_validation_that_outlasts_its_failed_attempts_counts_as_training(monkeyp
 
 
 def test_replica_that_is_late_whenever_it_serves_loses_to_a_slow_standby(monkeypatch):
-    wait_for_remedy = planner.StragglerPolicy.wait_for_remedy
+    wait_for_retry_reason = planner.StragglerPolicy.wait_for_retry_reason
 
     def delay_serving_replica(policy, kind, position, plan, unfinished_links):
         for link in plan.links:
@@ -128,11 +128,11 @@ def test_replica_that_is_late_whenever_it_serves_loses_to_a_slow_standby(monkeyp
                 run.nodes[REPLICA].process.pause(0.7)
             elif link.hello.replica_index:
                 policy._done_ratios[link].extend([3.0] * planner.SLOWNESS_WINDOW_STEPS)
-        return wait_for_remedy(policy, kind, position, plan, unfinished_links)
+        return wait_for_retry_reason(policy, kind, position, plan, unfinished_links)
 
     with start_run(checkpoint_interval=1000, **REMEDIES["replica"]) as run:
         run.advance_by(5)
-        monkeypatch.setattr(planner.StragglerPolicy, "wait_for_remedy", delay_serving_replica)
+        monkeypatch.setattr(planner.StragglerPolicy, "wait_for_retry_reason", delay_serving_replica)
         run.wait_until(lambda: len(run.list_aborts()) == 3)
         run.run_for(2.5)
         assert len(run.list_aborts()) == 3

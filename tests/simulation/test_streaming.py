@@ -17,8 +17,8 @@ from duotrain.errors import RangeError
 from duotrain.protocol import release_policy
 from duotrain.runtime.options import NodeOptions
 from duotrain.silo.attempt import SiloAttempt
+from duotrain.silo.delivery_reader import RecordDeliveryReader
 from duotrain.silo.executor.attempt import ExecutorAttempt
-from duotrain.silo.release_reader import ReleaseReader
 from duotrain.silo.streamed_attempt import StreamedAttempt
 from duotrain.silo.sums.term_sharing import TermSharing
 from duotrain.training import passes, row_memory
@@ -160,14 +160,14 @@ def test_silo_sends_no_rows_past_a_validation_that_it_has_not_applied(monkeypatc
 
 
 def delay_releases(monkeypatch, node):
-    read_release = ReleaseReader.read_release
+    read_delivery = RecordDeliveryReader.read_delivery
 
-    async def read_late_release(reader, applied_index):
-        result = await read_release(reader, applied_index)
+    async def read_late_delivery(reader, applied_index):
+        result = await read_delivery(reader, applied_index)
         await asyncio.sleep(0.3 * (asyncio.get_running_loop().node is node))
         return result
 
-    monkeypatch.setattr(ReleaseReader, "read_release", read_late_release)
+    monkeypatch.setattr(RecordDeliveryReader, "read_delivery", read_late_delivery)
 
 
 def test_later_uploads_do_not_hide_a_stalled_step_from_the_watchdog(monkeypatch):

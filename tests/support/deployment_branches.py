@@ -12,19 +12,19 @@ BRANCHES: dict[str, tuple[type, str, Callable[..., object]]] = {
     "second chunk of a route": (
         TaskLink,
         "__init__",
-        lambda link, work, task, *_: task.route_index is not None and task.index,
+        lambda link, task_plan, task, *_: task.route_index is not None and task.index,
     ),
     "pair of different worker indexes": (
         TaskLink,
         "__init__",
-        lambda link, work, task, pair, *_: pair[0] != pair[1],
+        lambda link, task_plan, task, pair, *_: pair[0] != pair[1],
     ),
     "shard moved": (ShardMoves, "_send_shard", lambda *_: True),
     "narrow upload": (ServerEngine, "_receive_narrow", lambda *_: True),
     "chunk of a slow silo": (
         TaskLink,
         "__init__",
-        lambda link, work, task, *_: task.silo_index in work.attempt.slow_silos,
+        lambda link, task_plan, task, *_: task.silo_index in task_plan.attempt.slow_silos,
     ),
     "sum held for a slow silo": (BulkQueue, "set_priority_limit", lambda *_: True),
 }

@@ -30,7 +30,7 @@ JOB = SMALL_JOB | {"data": SMALL_JOB["data"] | {"standardize": False}}
 
 class ChainEntry(NamedTuple):
     record: Record
-    releases: list[messages.Release]
+    releases: list[messages.RecordDelivery]
     masked: np.ndarray
 
 
@@ -63,7 +63,7 @@ class FakeChain:
                 {"released": compute_payload_digest(masked)},
                 tuple(seed.get_fingerprint() for seed in seeds),
             )
-            releases = [messages.Release(record, seed.key, True) for seed in seeds]
+            releases = [messages.RecordDelivery(record, seed.key, True) for seed in seeds]
             self.entries.append(ChainEntry(record, releases, masked))
 
     @contextlib.contextmanager

@@ -11,7 +11,7 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
-from duotrain.commit.fingerprints import FingerprintLog
+from duotrain.commit.fingerprints import SeedFingerprintLog
 from duotrain.commit.ledger import Ledger
 from duotrain.commit.record import SERVER_NAMES, RosterEntry, compute_record_tag, compute_seed_hash
 from duotrain.commit.replication.messages import LedgerMessage
@@ -48,7 +48,7 @@ class LedgerPair:
                 directory, job_hash, storage_keys[index], index, record_recovery, run=self.run
             )
             self.ledgers.append(ledger)
-            with closing(FingerprintLog(directory)) as log:
+            with closing(SeedFingerprintLog(directory)) as log:
                 log.generate_seed()
 
     def close(self):

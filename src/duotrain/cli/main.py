@@ -28,7 +28,7 @@ from duotrain.system.internal_errors import (
 from duotrain.system.queued_streams import install_queued_streams
 
 _ONE_MACHINE = "On one machine"
-_ONBOARDING = "Setting up a consortium"
+_CONSORTIUM_SETUP = "Setting up a consortium"
 _AGENTS = "Agents"
 _NODES = "Nodes"
 _INSPECTION = "Inspecting a run"
@@ -41,11 +41,11 @@ COMMANDS = {
     "reference": ("training", "train_centrally", _ONE_MACHINE),
     "batches": ("training", "print_batches", _ONE_MACHINE),
     "verify": ("training", "verify_run", _ONE_MACHINE),
-    "keygen": ("consortium", "generate_keys", _ONBOARDING),
-    "consortium": ("consortium", "assemble_consortium", _ONBOARDING),
-    "proxy-config": ("consortium", "print_proxy_config", _ONBOARDING),
-    "hash": ("consortium", "print_job_hash", _ONBOARDING),
-    "check": ("check", "check_party", _ONBOARDING),
+    "keygen": ("consortium", "generate_keys", _CONSORTIUM_SETUP),
+    "consortium": ("consortium", "assemble_consortium", _CONSORTIUM_SETUP),
+    "proxy-config": ("consortium", "print_proxy_config", _CONSORTIUM_SETUP),
+    "hash": ("consortium", "print_job_hash", _CONSORTIUM_SETUP),
+    "check": ("check", "check_party", _CONSORTIUM_SETUP),
     "agent": ("agent", "start_agent", _AGENTS),
     "local-agents": ("agent", "start_local_agents", _AGENTS),
     "submit": ("submissions", "submit_runs", _AGENTS),

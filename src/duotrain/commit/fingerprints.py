@@ -19,7 +19,7 @@ FINGERPRINT_FILE_NAME = "fingerprints.v1.log"
 _ENTRY_PATTERN = re.compile(rb"([0-9a-f]{32})\n")
 
 
-class FingerprintLog:
+class SeedFingerprintLog:
     """Appends with one O_APPEND write per seed, so any number of processes can share the file.
 
     Log a seed only in the process that creates it. Uniqueness comes from the operating system's

@@ -46,8 +46,8 @@ from duotrain.commit.record import (
     encode_record,
     hash_encoded_record,
 )
+from duotrain.commit.replication.commit_io import Proposal
 from duotrain.commit.replication.copier import ChainReader, ChainWriter, Mirror
-from duotrain.commit.replication.host import Proposal
 from duotrain.commit.replication.messages import ChainTag
 from duotrain.commit.replication.session import SendFunction, Session
 from duotrain.commit.silo_head import SiloHead

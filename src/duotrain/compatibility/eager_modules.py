@@ -1,7 +1,7 @@
 """Runs the PyTorch modules of setup versions 1 to 5 as their releases did, without a capture.
 
 Such a module may have gradient hooks and in-place constraints. Two probes select how its backward
-pass is called, and the digests of stored runs depend on their verdicts.
+pass is called, and the digests of stored runs depend on their results.
 """
 
 from collections.abc import Callable

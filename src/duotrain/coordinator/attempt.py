@@ -14,7 +14,7 @@ from typing import Any, NamedTuple
 import numpy as np
 
 from duotrain.commit.errors import SessionError
-from duotrain.commit.fingerprints import FingerprintLog
+from duotrain.commit.fingerprints import SeedFingerprintLog
 from duotrain.commit.ledger import Ledger
 from duotrain.commit.record import (
     PayloadName,
@@ -54,7 +54,7 @@ PHASE_NAMES: dict[ShareName, str] = {
     "gradient": "server_sum",
     "clip_factor": "compute_clip_factor",
     "export": "update",
-    "verdict": "compare_guards",
+    "check_result": "compare_guards",
 }
 
 
@@ -71,7 +71,7 @@ class ServerContext(NamedTuple):
     mailboxes: Mailboxes
     range_checks: RangeChecks
     changes: Notifier
-    fingerprints: FingerprintLog
+    fingerprints: SeedFingerprintLog
     monitor: Monitor
     other_table_names: set[str]
     """The parties whose newest connection had another `[run]` table."""
@@ -137,7 +137,7 @@ class CoordinatorAttempt:
                 parts.append(self._send_stored_shares)
             if attempt.kind in ("step", "validation") and model.shards:
                 parts.append(self._wait_for_checks)
-                self._missing_results.add("verdict")
+                self._missing_results.add("check_result")
         if attempt.kind in ("setup", "step"):
             parts.append(partial(self._store_shares, "state", "state", model.server_state_shape[0]))
         if attempt.kind == "step":
@@ -263,8 +263,8 @@ class CoordinatorAttempt:
     async def _wait_for_checks(self) -> None:
         """Return once the range checks have passed, and so never if one has failed."""
         context, attempt, has_passed = self._context, self.attempt, asyncio.Event()
-        _, share = await self._mailbox.get("verdict")
-        self._record_result("verdict")
+        _, share = await self._mailbox.get("check_result")
+        self._record_result("check_result")
         await self._wait_if_queued()
         if not self._is_plaintext:
             sending = context.range_checks.send_share(
@@ -277,7 +277,7 @@ class CoordinatorAttempt:
             failure = messages.FailedCheck(attempt.index, reason)
             context.range_checks.record_failure(failure, context.monitor.party_name)
             await asyncio.Event().wait()
-        self._mark_time(PHASE_NAMES["verdict"])
+        self._mark_time(PHASE_NAMES["check_result"])
 
     async def _store_shares(self, name: PayloadName, share_name: ShareName, row_count: int) -> None:
         """Mask this server's share with its storage mask, and add the other server's."""

@@ -83,7 +83,7 @@ class Helper:
 
     async def run(self) -> messages.RunEnded:
         """Return the end of the run that the orchestrator announces."""
-        self._context.silos.allow_early_welcome()  # A release may need only some of the silos.
+        self._context.silos.allow_early_session_config()  # A release may need only some silos.
         try:
             work = self._error, self._follow_orchestrator(), self._report_status()
             run_end: messages.RunEnded = await run_first(*work)

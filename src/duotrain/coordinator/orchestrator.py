@@ -285,7 +285,7 @@ class Orchestrator:
         for attempt in self._attempts:
             if attempt.kind != "export" and not attempt.failure.done():
                 attempt.failure.set_result(messages.Failure(b"", f"{names[0]} is absent"))
-        self._context.silos.allow_early_welcome()
+        self._context.silos.allow_early_session_config()
         self._context.changes.notify()
         await asyncio.Event().wait()
 
@@ -516,7 +516,7 @@ class Orchestrator:
             results = await run_all([execution.compute_record(seed_hash), wait_for_silos()])
             return cast("Record", results[0])
 
-        remedy = self._stragglers.wait_for_remedy(
+        remedy = self._stragglers.wait_for_retry_reason(
             attempt.kind, attempt.position, cast("Plan", attempt.plan), attempt.unfinished_links
         )
         outcome = await run_first(compute_record(), remedy)

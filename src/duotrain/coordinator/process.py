@@ -12,7 +12,7 @@ from collections.abc import Callable
 from typing import Any, cast
 
 from duotrain.commit.errors import SessionError
-from duotrain.commit.fingerprints import FingerprintLog
+from duotrain.commit.fingerprints import SeedFingerprintLog
 from duotrain.commit.ledger import Ledger
 from duotrain.commit.persistence.disk import ServerDisk
 from duotrain.commit.record import get_setup_version, is_in_roster
@@ -30,7 +30,7 @@ from duotrain.coordinator.metrics_store import MetricsStore
 from duotrain.coordinator.orchestrator import Orchestrator
 from duotrain.coordinator.range_checks import RangeChecks
 from duotrain.coordinator.shutdown import Shutdown
-from duotrain.coordinator.silos.record_stream import ReleaseSource
+from duotrain.coordinator.silos.record_stream import RecordDeliverySource
 from duotrain.coordinator.silos.silo_registry import SiloRegistry
 from duotrain.coordinator.standby.failover import Failover
 from duotrain.coordinator.standby.log_follower import ObsoleteChainError
@@ -107,7 +107,7 @@ async def _run_on_ledger(options: NodeOptions, server_index: int, monitor: Monit
             final_plan = FinalPlanStore(
                 state_directory, len(options.consortium.silos), ledger.writes
             )
-            files = MetricsStore(state_directory), final_plan, FingerprintLog(state_directory)
+            files = MetricsStore(state_directory), final_plan, SeedFingerprintLog(state_directory)
             finder = CoordinatorFinder(endpoint, options.consortium.helper)
             create_coordinator = functools.partial(
                 Coordinator, options, model, server_index, ledger, endpoint, monitor, *files, finder
@@ -151,7 +151,7 @@ class Coordinator:
         monitor: Monitor,
         metrics: MetricsStore,
         final_plan: FinalPlanStore,
-        fingerprints: FingerprintLog,
+        fingerprints: SeedFingerprintLog,
         helper_finder: CoordinatorFinder,
         get_role: Callable[[], CoordinatorRole] = CoordinatorRole,
     ) -> None:
@@ -471,7 +471,7 @@ class Coordinator:
         storage_key = self._options.identity.storage_key
         has_silo_weights = self._model.trains_silo_weights
         seal = create_seal(self._model, b"", (), (x.name for x in self._options.consortium.silos))
-        source = ReleaseSource(
+        source = RecordDeliverySource(
             self._ledger, storage_key, self._server_index, has_silo_weights, self._metrics, seal
         )
         self._silos = silos = SiloRegistry(self._options, source, self._changes)
@@ -481,7 +481,7 @@ class Coordinator:
             job = self._options.job  # Only the silos know whether early stopping ended the run.
             is_last = head.step in (job.training.steps, self._options.stop_step)
             if is_last or job.validation.early_stopping is not None:
-                silos.allow_early_welcome()
+                silos.allow_early_session_config()
         self._changes.notify()
         context = ServerContext(
             self._model,

@@ -13,7 +13,7 @@ from duotrain.coordinator.attempt import ServerContext
 from duotrain.errors import ConfigError
 from duotrain.protocol.attempts import get_chain_head
 from duotrain.protocol.failures import RunHalted
-from duotrain.protocol.messages import ModelRelease, SiloHello
+from duotrain.protocol.messages import ModelExport, SiloHello
 from duotrain.protocol.release_policy import (
     Ancestors,
     RunTerms,
@@ -176,14 +176,14 @@ class ReleaseGate:
             if names and not repeats_release(job, release, kind, step, ancestors):
                 refuse_second_release(self._get_terms(), release, ancestors, names)
 
-    def _list_rewound_releases(self) -> list[ModelRelease]:
+    def _list_rewound_releases(self) -> list[ModelExport]:
         """Return the releases of a private job that a silo presents and the chain lacks."""
         if not self._is_private:
             return []
         releases = dict.fromkeys(hello.release for _, hello in self._list_hellos())
         return [release for release in releases if release and not self._is_logged(release)]
 
-    def _is_logged(self, release: ModelRelease) -> bool:
+    def _is_logged(self, release: ModelExport) -> bool:
         if release.index >= 0:
             return self._context.ledger.has_record(release.index, release.record_hash)
         if release.step < self._released_step:

@@ -175,7 +175,7 @@ class Shutdown:
             await self._ledger.mirror.flush_state()
         self._peer.send(self._run_end)
         silos.on_message = handle_message
-        silos.allow_early_welcome()
+        silos.allow_early_session_config()
         await self._changes.wait_until(lambda: not self._may_need_votes)
         for link in silos.iterate_links():
             handle_message(link, None)

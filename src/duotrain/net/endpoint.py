@@ -208,7 +208,7 @@ class Endpoint:
     async def probe(self, address: Address, expected_name: str) -> LinkMeasurement:
         """Measure the link to a listener. Make one attempt, and raise NetworkError if it fails."""
         connection = await self._open_connection(address, expected_name, is_probe=True)
-        async with _guard_exchange(connection, "probe", PROBE_TIMEOUT_SECONDS):
+        async with _close_on_failure(connection, "probe", PROBE_TIMEOUT_SECONDS):
             measurement = await measure_link(connection)
         connection.close()
         return measurement
@@ -259,7 +259,7 @@ class Endpoint:
     async def _complete_handshake(
         self, connection: Connection, address: Address, expected_name: str, is_probe: bool
     ) -> None:
-        async with _guard_exchange(connection, "handshake", HANDSHAKE_TIMEOUT_SECONDS):
+        async with _close_on_failure(connection, "handshake", HANDSHAKE_TIMEOUT_SECONDS):
             await self._identify_peer(connection)
             if connection.peer_name != expected_name:
                 raise ProtocolError(
@@ -286,12 +286,12 @@ class Endpoint:
         # The label has no port, so that the retries of one peer give one distinct refusal.
         connection = self._create_connection(sock, context, f"a client at {peer_host}")
         with contextlib.suppress(ConnectionClosed):
-            async with _guard_exchange(connection, "handshake", HANDSHAKE_TIMEOUT_SECONDS):
+            async with _close_on_failure(connection, "handshake", HANDSHAKE_TIMEOUT_SECONDS):
                 await self._identify_peer(connection)
                 connection.stream.peer_label = f"{connection.peer_name!r} at {peer_host}"
                 is_probe = await self._answer_greeting(connection, allowed_roles)
             if is_probe:
-                async with _guard_exchange(connection, "probe", PROBE_TIMEOUT_SECONDS):
+                async with _close_on_failure(connection, "probe", PROBE_TIMEOUT_SECONDS):
                     await answer_probes(connection)
                 return
             try:
@@ -415,7 +415,7 @@ def _is_on_one_host(consortium: Consortium) -> bool:
 
 
 @contextlib.asynccontextmanager
-async def _guard_exchange(
+async def _close_on_failure(
     connection: Connection, name: str, timeout_seconds: float
 ) -> AsyncIterator[None]:
     """Close `connection` if the block fails, and turn a ProtocolError into a refusal."""

@@ -24,7 +24,7 @@ from duotrain.training.model import Sum
 from duotrain.training.programs import Input
 
 Rate = Annotated[float, msgspec.Meta(gt=0)]
-ShareName = Literal["state", "gradient", "clip_factor", "export", "verdict"]
+ShareName = Literal["state", "gradient", "clip_factor", "export", "check_result"]
 
 
 class TaskId(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -208,7 +208,7 @@ class SumLimit(BaseMessage, frozen=True):
 
 class ReleaseSeed(BaseMessage, frozen=True):
     """A collector of each server to its silos, only if no retry of the step can have other rows:
-    the seed that the server's Release will repeat. See ReleasedPart for is_validation."""
+    the seed that the server's RecordDelivery will repeat. See ReleasedPart for is_validation."""
 
     attempt_id: bytes
     step: Index

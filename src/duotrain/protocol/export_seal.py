@@ -12,7 +12,7 @@ from duotrain.training.model import SplitModel
 def create_export_seal(
     model: SplitModel, export: Record, silo_names: Iterable[str], fingerprints: Sequence[bytes] = ()
 ) -> Seal:
-    """fingerprints has each server's `Release.seal_fingerprint`, or is empty."""
+    """fingerprints has each server's `RecordDelivery.seal_fingerprint`, or is empty."""
     indexes = get_computing_servers(model.job)
     seed_hashes = [export.seed_hashes[index] for index in indexes]
     return create_seal(model, export.attempt, seed_hashes, silo_names, fingerprints[: len(indexes)])

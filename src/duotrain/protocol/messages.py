@@ -98,7 +98,7 @@ class FailedCheck(BaseMessage, frozen=True):
         escape_reason(self)
 
 
-class ModelRelease(msgspec.Struct, frozen=True):
+class ModelExport(msgspec.Struct, frozen=True):
     """The export record of a trained model. If only its step is known, the rest are defaults.
 
     setup_attempt is the attempt of that chain's first record, or empty if it is not known. If
@@ -152,7 +152,7 @@ class SiloHello(BaseMessage, frozen=True):
     held_out_count: int = 0
     """The part of row_count that the silo holds out by their hash."""
     allows_gradient_sharing: bool = False
-    release: ModelRelease | None = None
+    release: ModelExport | None = None
     """The release that the silo remembers, which a rewind may have removed from the chain."""
     setup_version: int = SETUP_VERSION
     """The version with whose rules the silo computed table_digest."""
@@ -433,7 +433,7 @@ class Subscribe(BaseMessage, frozen=True):
     """A digest of the warm-start file, if the job has one, with a key that no server has."""
 
 
-class Release(BaseMessage, frozen=True):
+class RecordDelivery(BaseMessage, frozen=True):
     """Coordinator to silo, after the commit: the seed that unmasks the released payload.
 
     Payload: this server's half of that, unless the silo can compute it or gets it from the workers.
@@ -456,7 +456,7 @@ class CompactPlan(BaseMessage, frozen=True, omit_defaults=True):
     or leave slow_silos. digest is that of the step's debts and row counts.
     """
 
-    message: Announce | Release
+    message: Announce | RecordDelivery
     digest: bytes
     late_silos: list[tuple[Index, ...]]
     debts: tuple[int, ...] | None = ()
@@ -474,9 +474,9 @@ class OwnMetrics(BaseMessage, frozen=True):
 
 
 class PayloadRequest(BaseMessage, frozen=True):
-    """Silo to coordinator: send the half that the Release of the record `index` omitted.
+    """Silo to coordinator: send the half that the RecordDelivery of the record `index` omitted.
 
-    The Release of an export has the half of part 0, and the silo requests each further part.
+    The RecordDelivery of an export has the half of part 0, and the silo requests each further part.
     """
 
     index: int
@@ -517,7 +517,7 @@ ControlMessage = (
     | Ping | Pong | Announce | Close | Failure | Finish | Finished | RunEnded
     | KnownReplicas | Propose | Accept | Begin | Opening | Waiting | DiskFault | LedgerMessage
     | WorkerWeights | Echo | RoundTrip | ProbeLinks | LinkReport | Members | Progress | Traffic
-    | SessionConfig | Subscribe | Release | PayloadRequest | ReleasedHalf | Applied | Done
+    | SessionConfig | Subscribe | RecordDelivery | PayloadRequest | ReleasedHalf | Applied | Done
     | SetupVersion | OwnMetrics | FinalizePlan | FinalPlan
     | CheckShare | ChecksPassed | FailedCheck
 )  # fmt: skip

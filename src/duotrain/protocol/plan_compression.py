@@ -1,4 +1,4 @@
-"""Lossless compression of a step's Announce and Release, whose lists have one element per silo.
+"""Lossless compression of a step's Announce and RecordDelivery, which have per-silo lists.
 
 A plan is a function of the step, the debts and the late silos, and the debts follow from the plan
 before. So a CompactPlan names only the late silos, and the silo derives the lists. It restores the
@@ -22,7 +22,7 @@ from duotrain.commit.record import Record
 from duotrain.data.batching.deferral import plan_step
 from duotrain.errors import HaltError
 from duotrain.protocol.failures import ProtocolViolation
-from duotrain.protocol.messages import Announce, Attempt, CompactPlan, Release
+from duotrain.protocol.messages import Announce, Attempt, CompactPlan, RecordDelivery
 from duotrain.protocol.streaming import MAX_OPEN_ATTEMPT_COUNT
 from duotrain.training.placement.run_layout import RunLayout
 
@@ -144,7 +144,7 @@ class _ConnectionState:
     def record_message(self, compact: CompactPlan, plan: _StepPlan) -> None:
         if compact.slow_changes:
             self.slow_silos = self.slow_silos.symmetric_difference(compact.slow_changes)
-        if isinstance(compact.message, Release):
+        if isinstance(compact.message, RecordDelivery):
             self.debts = {step: debts for step, debts in self.debts.items() if step > plan.step}
         if plan.next_debts:
             self.debts[plan.step + 1] = plan.next_debts
@@ -159,10 +159,10 @@ class PlanCompressor:
         self._state = _ConnectionState()
 
     def compress_message(self, message: Any) -> Any:
-        if not isinstance(message, Announce | Release):
+        if not isinstance(message, Announce | RecordDelivery):
             return message
         oldest_index = self._get_record_count() - MAX_COMPRESSED_LAG_COUNT
-        if isinstance(message, Release) and message.record.index < oldest_index:
+        if isinstance(message, RecordDelivery) and message.record.index < oldest_index:
             return message
         field = "attempt" if isinstance(message, Announce) else "record"
         if (summary := self._deriver.get_summary(getattr(message, field))) is None:
@@ -224,7 +224,7 @@ class PlanExpander:
                 "and warm-start file"
             )
         self._state.record_message(compact, plan)
-        if isinstance(message, Release):
+        if isinstance(message, RecordDelivery):
             record = replace(message.record, row_counts=plan.row_counts, debts=plan.next_debts)
             return replace(message, record=record)
         attempt = replace(

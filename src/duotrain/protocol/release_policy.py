@@ -8,7 +8,7 @@ from duotrain.config.run_table import RunTable
 from duotrain.data.weight_totals import WeightTotals, get_min_weight
 from duotrain.errors import ConfigError
 from duotrain.protocol.failures import RunHalted
-from duotrain.protocol.messages import ModelRelease, SiloHello
+from duotrain.protocol.messages import ModelExport, SiloHello
 from duotrain.training.model import SplitModel
 from duotrain.training.schedule import ChainHead, Kind, get_next_kind
 
@@ -425,7 +425,7 @@ class Ancestors(NamedTuple):
 
 
 def repeats_release(
-    job: Job, release: ModelRelease, kind: Kind, step: int, ancestors: Ancestors
+    job: Job, release: ModelExport, kind: Kind, step: int, ancestors: Ancestors
 ) -> bool:
     """Return whether a record can lead to no other model than that of a rewound release.
 
@@ -446,7 +446,7 @@ def repeats_release(
 
 def refuse_second_release(
     terms: RunTerms,
-    release: ModelRelease,
+    release: ModelExport,
     ancestors: Ancestors | None,
     refusing_names: Sequence[str],
 ) -> NoReturn:

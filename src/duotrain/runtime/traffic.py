@@ -6,7 +6,7 @@ from typing import Any
 
 from duotrain.net.connection import TransferHandler
 from duotrain.protocol.data_messages import Assignment
-from duotrain.protocol.messages import Announce, Release
+from duotrain.protocol.messages import Announce, RecordDelivery
 from duotrain.protocol.streaming import MAX_OPEN_ATTEMPT_COUNT
 
 MAX_COUNTED_ATTEMPTS = MAX_OPEN_ATTEMPT_COUNT + 64
@@ -51,4 +51,4 @@ class TrafficMeter:
 def _find_nested_id(message: Any) -> bytes | None:
     if isinstance(message, Assignment | Announce):
         return message.attempt.id
-    return message.record.attempt if isinstance(message, Release) else None
+    return message.record.attempt if isinstance(message, RecordDelivery) else None

@@ -10,7 +10,7 @@ from typing import NamedTuple
 import numpy as np
 from blake3 import blake3
 
-from duotrain.commit.fingerprints import FingerprintLog
+from duotrain.commit.fingerprints import SeedFingerprintLog
 from duotrain.errors import HaltError
 from duotrain.net.connection import Connection
 from duotrain.net.uplink.access_link import BYTES_PER_MBIT
@@ -84,7 +84,7 @@ class SiloContext(NamedTuple):
     moments: Words
     follower: SiloFollower
     executors: ExecutorGroup
-    fingerprints: FingerprintLog
+    fingerprints: SeedFingerprintLog
     changes: Notifier
     options: NodeOptions
     plans: PlanHistory

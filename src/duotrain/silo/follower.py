@@ -195,7 +195,7 @@ class SiloFollower:
         return np.subtract(masked, mask, out=mask)
 
     def apply_release(
-        self, releases: Sequence[messages.Release], masked: Words | LazyWords | None
+        self, releases: Sequence[messages.RecordDelivery], masked: Words | LazyWords | None
     ) -> None:
         """Apply a record that both servers have released. Without masked, verify a checkpoint."""
         record, seeds = releases[0].record, [Seed(release.mask_seed) for release in releases]
@@ -302,7 +302,7 @@ class SiloFollower:
         is_protected = not self._is_consenting and release and record.step < release.step
         if record.step and not is_protected:  # The model of step 0 is known from the job.
             hashes = record_hash, record.parent_hash, self.setup_attempt
-            release = messages.ModelRelease(record.step, record.index, *hashes)
+            release = messages.ModelExport(record.step, record.index, *hashes)
         self.releases.store_release(release, self.validations.count_entries(record.step))
         self.validations.write_entries()
         self._needs_replay = False

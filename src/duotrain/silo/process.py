@@ -14,7 +14,7 @@ from typing import Any
 
 import msgspec
 
-from duotrain.commit.fingerprints import FingerprintLog
+from duotrain.commit.fingerprints import SeedFingerprintLog
 from duotrain.commit.silo_head import SiloDisk, SiloHeadStore
 from duotrain.compatibility.positional_split import list_holdout_warnings
 from duotrain.config.job_file import get_job_hash
@@ -45,6 +45,7 @@ from duotrain.runtime.ping_detector import PingDetector
 from duotrain.runtime.run_end import wait_until_idle
 from duotrain.silo.attempt import SiloAttempt, SiloContext
 from duotrain.silo.dealing_timer import DealingTimer
+from duotrain.silo.delivery_reader import RecordDeliveryReader
 from duotrain.silo.election import create_finders
 from duotrain.silo.executor.executor import open_silo_data
 from duotrain.silo.executor.group import ExecutorGroup
@@ -60,7 +61,6 @@ from duotrain.silo.executor.messages import (
 from duotrain.silo.final_metrics import needs_final_metrics, store_final_metrics
 from duotrain.silo.follower import SiloFollower
 from duotrain.silo.range_checks import CheckOpener
-from duotrain.silo.release_reader import ReleaseReader
 from duotrain.silo.session_configs import check_session_configs, get_table_counts
 from duotrain.silo.setup_version import (
     OtherSetupVersion,
@@ -322,7 +322,7 @@ class Silo:
 
         async def serve_connection(index: int) -> None:
             def handle_message(message: Any, payload: Words) -> None:
-                if isinstance(message, messages.SessionConfig | messages.Release):
+                if isinstance(message, messages.SessionConfig | messages.RecordDelivery):
                     inbox.put(index, (message, payload))
                 elif isinstance(message, messages.ReleasedHalf):
                     inbox.put(("half", index), payload)
@@ -390,10 +390,10 @@ class Silo:
             write = functools.partial(follower.write_or_free_space, write_files)
             return await retry_while_disk_is_full(self._monitor, write)
 
-        reader = ReleaseReader(inbox, self._connections, self._sums, self._changes)
+        reader = RecordDeliveryReader(inbox, self._connections, self._sums, self._changes)
         while True:
             masked: Words | LazyWords | None
-            releases, masked = await reader.read_release(follower.get_complete_index())
+            releases, masked = await reader.read_delivery(follower.get_complete_index())
             if (record := releases[0].record).kind == "export" and masked is not None:
                 size, directory = follower.export_size, self._options.state_directory
                 masked = await reader.read_export(record, masked, size, directory, retry_write)
@@ -447,7 +447,7 @@ class Silo:
             self._follower.state.create_setup_term(options.identity.name, self._summary),
             self._follower,
             executors,
-            FingerprintLog(options.state_directory),
+            SeedFingerprintLog(options.state_directory),
             self._changes,
             options,
             self._plans,

@@ -45,7 +45,7 @@ class CheckOpener:
 
     def add_share(self, server_index: int, header: CheckShare, share: Words) -> None:
         """Open the results once both servers have sent the same header. Each share opens once."""
-        if share.size != len(self._model.get_guards(header.kind)):
+        if share.size != len(self._model.get_range_checks(header.kind)):
             raise ProtocolViolation("a server's share of the range checks has the wrong size")
         self._shares[server_index] = {
             other_header: words

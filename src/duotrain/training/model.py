@@ -177,31 +177,33 @@ class SplitModel:
             return 0
         return MATERIAL_BYTES_PER_ROW
 
-    def get_row_guards(self, kind: str) -> list[RangeCheck]:
+    def get_row_checks(self, kind: str) -> list[RangeCheck]:
         """Return the range checks whose values are Sum.ROW_CHECKS."""
         server = self.server
         if not server.layout.size:
             return []
         if kind != "step":
-            return server.forward_guards
-        loss_guards = [] if self.shared_loss is None else self.shared_loss.range_checks
-        return server.forward_guards + loss_guards + server.backward_guards
+            return server.forward_checks
+        loss_checks = [] if self.shared_loss is None else self.shared_loss.range_checks
+        return server.forward_checks + loss_checks + server.backward_checks
 
-    def get_sum_guards(self, kind: str) -> list[RangeCheck]:
+    def get_sum_checks(self, kind: str) -> list[RangeCheck]:
         """Return the range checks whose values are Sum.GRADIENT_SQUARES."""
-        return self.server.sum_guards if kind == "step" else []
+        return self.server.sum_checks if kind == "step" else []
 
-    def get_guards(self, kind: str) -> list[RangeCheck]:
-        return self.server.weight_guards + self.get_row_guards(kind) + self.get_sum_guards(kind)
+    def get_range_checks(self, kind: str) -> list[RangeCheck]:
+        return (
+            self.server.weight_range_checks + self.get_row_checks(kind) + self.get_sum_checks(kind)
+        )
 
     def get_sum_sizes(self, kind: str) -> dict[Sum, int]:
         """Return the word count of each sum that is not empty."""
         slot_count, parameter_count = self.server_state_shape
         sizes: dict[Sum, int] = {}
         if kind in ("step", "validation"):
-            sizes[Sum.ROW_CHECKS] = len(self.get_row_guards(kind))
+            sizes[Sum.ROW_CHECKS] = len(self.get_row_checks(kind))
             sizes[Sum.WEIGHT_SQUARES] = self.server.weight_checks.size
-            sizes[Sum.GRADIENT_SQUARES] = len(self.get_sum_guards(kind))
+            sizes[Sum.GRADIENT_SQUARES] = len(self.get_sum_checks(kind))
         match kind:
             case "step":
                 sizes[Sum.SERVER], sizes[Sum.SILO] = parameter_count, self.silo_sum_size

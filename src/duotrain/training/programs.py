@@ -27,7 +27,7 @@ from duotrain.training.setup_sums import propagate_carries
 Intermediate = Literal["masked_weights", "expanded_gradient"]
 """A value of a step's task that the next update reuses. Only the workers' cache holds it."""
 Input = Literal["state", "gradient", "clip_factor", Intermediate]
-Output = Literal["state", "export", "verdict", "clip_factor", "moments", "numerators"]
+Output = Literal["state", "export", "check_result", "clip_factor", "moments", "numerators"]
 DealerInput = Literal["silo_squares", "is_best"]
 
 UPDATE_KINDS = ("step", "validation", "export")
@@ -104,7 +104,7 @@ async def run_shard(context: TaskContext, engine: Engine[T], port: ParameterPort
     weights = await _publish_update(context, engine, port)
     squares, indexes = await server.weight_checks.sum_squares(engine, shard.blocks, weights)
     port.add_term(Sum.WEIGHT_SQUARES, await engine.absorb_offset(squares), indexes)
-    if kind != "step" or (model.clipper is None and not server.sum_guards):
+    if kind != "step" or (model.clipper is None and not server.sum_checks):
         return
     gradient = await port.get_sum(Sum.SERVER, shard.size)
     if model.clipper is not None:
@@ -116,7 +116,7 @@ async def run_shard(context: TaskContext, engine: Engine[T], port: ParameterPort
             port.cache("expanded_gradient", expanded)
         term = await model.clipper.sum_squares(engine, expanded, server.plan.gradient_fraction_bits)
         port.add_term(Sum.CLIP_SQUARES, await engine.absorb_offset(term))
-    if server.sum_guards:
+    if server.sum_checks:
         term = await server.measure_gradient_sum(engine, gradient.reshape((1, -1)))
         port.add_term(Sum.GRADIENT_SQUARES, await engine.absorb_offset(term))
 
@@ -196,20 +196,22 @@ async def check_ranges(context: TaskContext, engine: Engine[T], port: ParameterP
     for name in Sum.ROW_CHECKS, Sum.GRADIENT_SQUARES:
         if name in sizes:
             values.append(await port.get_sum(name, sizes[name]))
-    limits = np.array([guard.limit for guard in model.get_guards(kind)])
+    limits = np.array([range_check.limit for range_check in model.get_range_checks(kind)])
     excesses = engine.add_constant(engine.concatenate(values), -limits)
-    port.store("verdict", await engine.is_positive(excesses, model.get_ring(kind).bit_count - 1))
+    port.store(
+        "check_result", await engine.is_positive(excesses, model.get_ring(kind).bit_count - 1)
+    )
 
 
 def find_failed_check(model: SplitModel, kind: str, bits: Words) -> str | None:
     """Return the message of the first check that failed."""
-    for guard, has_failed in zip(model.get_guards(kind), bits, strict=True):
+    for range_check, has_failed in zip(model.get_range_checks(kind), bits, strict=True):
         if has_failed:
-            return guard.message
+            return range_check.message
     return None
 
 
-def check_verdict(model: SplitModel, kind: str, bits: Words) -> None:
+def raise_for_failed_check(model: SplitModel, kind: str, bits: Words) -> None:
     """Raise RangeError for the first check that failed."""
     if reason := find_failed_check(model, kind, bits):
         raise RangeError(reason)

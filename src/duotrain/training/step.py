@@ -101,8 +101,8 @@ async def train_rows(
     if not server.layout.size:
         return
     port.add_term(Sum.SERVER, compute_weight_gradients(tape))
-    guards = await engine.gather(server.measure_activations(tape), server.measure_gradients(tape))
-    port.add_term(Sum.ROW_CHECKS, [*guards[0], gradient_norm, *guards[1]])
+    norms = await engine.gather(server.measure_activations(tape), server.measure_gradients(tape))
+    port.add_term(Sum.ROW_CHECKS, [*norms[0], gradient_norm, *norms[1]])
 
 
 def compute_weight_gradients(tape: Tape[T]) -> list[T]:

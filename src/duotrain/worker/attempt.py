@@ -7,29 +7,33 @@ from duotrain.worker.row_tasks import RowTasks
 from duotrain.worker.shard_moves import ShardMoves
 from duotrain.worker.state_cache import ShardValues
 from duotrain.worker.sums import Sums
+from duotrain.worker.task_plan import WorkerTaskPlan
 from duotrain.worker.task_window import TaskWindow
-from duotrain.worker.work import Work
 
 
 class WorkerAttempt:
     """inputs holds the newest step's values. Only a step has results that differ from them."""
 
     def __init__(
-        self, work: Work, inputs: ShardValues, base: "WorkerAttempt | None" = None
+        self, task_plan: WorkerTaskPlan, inputs: ShardValues, base: "WorkerAttempt | None" = None
     ) -> None:
-        self.spec = work.attempt
+        self.spec = task_plan.attempt
         self.inputs = inputs
-        self.results = ShardValues() if work.attempt.kind == "step" else inputs
-        self.work = work
-        self._sums: Sums = Sums(work, self.results, base._sums if base else None)
+        self.results = ShardValues() if task_plan.attempt.kind == "step" else inputs
+        self.task_plan = task_plan
+        self._sums: Sums = Sums(task_plan, self.results, base._sums if base else None)
         sums = self._sums
-        self._rows = RowTasks(work, sums)
-        self._moves = ShardMoves(work, inputs)
-        windows = [(TaskWindow(), TaskWindow()) for _ in work.owner_workers]
+        self._rows = RowTasks(task_plan, sums)
+        self._moves = ShardMoves(task_plan, inputs)
+        windows = [(TaskWindow(), TaskWindow()) for _ in task_plan.owner_workers]
         self._parameter_tasks = [
-            ParameterTaskRunner(work, sums, inputs, self.results, index, windows[task.owner_index])
-            for index, task in enumerate(list_parameter_tasks(work.model, work.attempt.kind))
-            if work.is_owner(task.owner_index)
+            ParameterTaskRunner(
+                task_plan, sums, inputs, self.results, index, windows[task.owner_index]
+            )
+            for index, task in enumerate(
+                list_parameter_tasks(task_plan.model, task_plan.attempt.kind)
+            )
+            if task_plan.is_owner(task.owner_index)
         ]
 
     async def run(self) -> None:

@@ -24,8 +24,8 @@ from duotrain.training.programs import (
 from duotrain.worker.state_cache import ShardValues
 from duotrain.worker.sums import Sums
 from duotrain.worker.task_engine import TaskLink, create_engine
+from duotrain.worker.task_plan import WorkerTaskPlan, get_share
 from duotrain.worker.task_window import TaskWindow
-from duotrain.worker.work import Work, get_share
 
 
 class ParameterTaskRunner:
@@ -37,7 +37,7 @@ class ParameterTaskRunner:
 
     def __init__(
         self,
-        work: Work,
+        task_plan: WorkerTaskPlan,
         sums: Sums,
         inputs: ShardValues,
         results: ShardValues,
@@ -45,25 +45,25 @@ class ParameterTaskRunner:
         windows: tuple[TaskWindow, TaskWindow],
     ) -> None:
         self.round_count = 0
-        self._work = work
+        self._task_plan = task_plan
         self._sums = sums
         self._inputs = inputs
         self._results = results
         self._task_index = task_index
-        self._task = list_parameter_tasks(work.model, work.attempt.kind)[task_index]
-        self._is_windowed = work.model.has_shard_window and self._task.program is run_shard
+        self._task = list_parameter_tasks(task_plan.model, task_plan.attempt.kind)[task_index]
+        self._is_windowed = task_plan.model.has_shard_window and self._task.program is run_shard
         self._windows = windows
         self._slot = contextlib.AsyncExitStack()
         self._link: TaskLink
         self._released_shares: dict[int, Words] = {}
 
     async def run(self) -> None:
-        work, attempt = self._work, self._work.attempt
+        task_plan, attempt = self._task_plan, self._task_plan.attempt
         task_id = data_messages.TaskId(attempt.dealers[self._task_index], None, self._task_index)
-        pair = work.topology.owners[self._task.owner_index]
-        engine, self._link = await create_engine(work, task_id, pair, FULL_RING)
+        pair = task_plan.topology.owners[self._task.owner_index]
+        engine, self._link = await create_engine(task_plan, task_id, pair, FULL_RING)
         context = TaskContext(
-            work.model,
+            task_plan.model,
             attempt.kind,
             attempt.step,
             self._task.part_index,
@@ -74,21 +74,21 @@ class ParameterTaskRunner:
             if self._is_windowed:
                 await self._inputs.get("state", self._task.part_index)
                 await self._take_slot(self._windows[0])
-                if work.server_index == task_id.primary_index and not work.is_plaintext:
+                if task_plan.server_index == task_id.primary_index and not task_plan.is_plaintext:
                     self._link.send_to_owner(np.empty(0, np.int64))
             await self._task.program(context, engine, self)
         self.round_count += engine.round_count
         for part_index, share in self._released_shares.items():
-            part = work.model.list_released_parts(attempt.kind)[part_index]
+            part = task_plan.model.list_released_parts(attempt.kind)[part_index]
             await self._sums.release_part(part, share)
 
     async def load(self, name: Input, shape: Shape) -> Any:
         share = await self._inputs.get(name, self._task.part_index)
-        if self._work.attempt.kind == "step" and name != "clip_factor":
+        if self._task_plan.attempt.kind == "step" and name != "clip_factor":
             self._inputs.discard(name, self._task.part_index)  # A retry reloads it from the log.
-        if name == "masked_weights" and not self._work.is_plaintext:
+        if name == "masked_weights" and not self._task_plan.is_plaintext:
             public, mask = share.reshape(2, *shape)
-            return Masked(public, mask, self._work.server_index)
+            return Masked(public, mask, self._task_plan.server_index)
         return self._wrap(share.reshape(shape))
 
     async def get_sum(self, name: Sum, size: int) -> Any:
@@ -103,19 +103,21 @@ class ParameterTaskRunner:
         self._sums.add_term(name, [get_share(term)], indexes)
 
     def store(self, name: Output, value: Any) -> None:
-        work, share, part_index = self._work, get_share(value), self._task.part_index
+        task_plan, share, part_index = self._task_plan, get_share(value), self._task.part_index
         if name == "moments" or name == "numerators":
             self._released_shares[0 if name == "moments" else -1] = share
             return
-        if name == "clip_factor" and work.model.releases_clip_factor:
+        if name == "clip_factor" and task_plan.model.releases_clip_factor:
             self._released_shares[-1] = share
         if name == "state" or name == "clip_factor":
             self._results.put(name, part_index, share)
         if name == "clip_factor":
-            owners = set(work.owner_workers[: len(work.model.shards)])
-            work.links.send_to_siblings(owners, data_messages.ClipFactor(work.attempt.id), share)
-        header = data_messages.ResultShare(work.attempt.id, name, part_index)
-        work.links.coordinator.send(header, share)
+            owners = set(task_plan.owner_workers[: len(task_plan.model.shards)])
+            task_plan.links.send_to_siblings(
+                owners, data_messages.ClipFactor(task_plan.attempt.id), share
+            )
+        header = data_messages.ResultShare(task_plan.attempt.id, name, part_index)
+        task_plan.links.coordinator.send(header, share)
 
     def cache(self, name: Intermediate, value: Any) -> None:
         is_masked = isinstance(value, Masked)
@@ -124,24 +126,29 @@ class ParameterTaskRunner:
 
     async def publish_weights(self, row_index: int, weights: Any) -> Any:
         """The shard's task goes on to multiply row 0, so it opens all bits of that row."""
-        work, shard_index = self._work, self._task.part_index
-        row_ring, seed = work.model.get_ring(work.attempt.kind), Seed(work.assignment.weight_seed)
-        mask = draw_weight_mask(work.model, [seed], row_index, work.model.shards[shard_index])
+        task_plan, shard_index = self._task_plan, self._task.part_index
+        row_ring, seed = (
+            task_plan.model.get_ring(task_plan.attempt.kind),
+            Seed(task_plan.assignment.weight_seed),
+        )
+        mask = draw_weight_mask(
+            task_plan.model, [seed], row_index, task_plan.model.shards[shard_index]
+        )
         public, ring = mask + get_share(weights), row_ring if row_index else FULL_RING
-        if not work.is_plaintext:
+        if not task_plan.is_plaintext:
             self.round_count += 1
             self._link.send_to_peer(ring.pack(public))
             public += ring.unpack(await self._link.receive_from_peer(), public.shape)
-        header = data_messages.Weights(work.attempt.id, row_index, shard_index)
+        header = data_messages.Weights(task_plan.attempt.id, row_index, shard_index)
         packed = row_ring.pack(public)
-        work.links.send_to_siblings(work.row_workers, header, packed)
-        if work.routes:
-            work.mailbox.put(("weights", row_index), (shard_index, packed))
-        return weights if work.is_plaintext else Masked(public, mask, work.server_index)
+        task_plan.links.send_to_siblings(task_plan.row_workers, header, packed)
+        if task_plan.routes:
+            task_plan.mailbox.put(("weights", row_index), (shard_index, packed))
+        return weights if task_plan.is_plaintext else Masked(public, mask, task_plan.server_index)
 
     async def _take_slot(self, window: TaskWindow) -> None:
-        ordinal = self._task.part_index // self._work.model.owner_count
+        ordinal = self._task.part_index // self._task_plan.model.owner_count
         await self._slot.enter_async_context(window.hold_slot(ordinal))
 
     def _wrap(self, share: Words) -> Any:
-        return share if self._work.is_plaintext else Shared(share)
+        return share if self._task_plan.is_plaintext else Shared(share)

@@ -8,7 +8,7 @@ import asyncio
 import functools
 from typing import Any
 
-from duotrain.commit.fingerprints import FingerprintLog
+from duotrain.commit.fingerprints import SeedFingerprintLog
 from duotrain.config.consortium import Server
 from duotrain.config.job_file import get_job_hash
 from duotrain.errors import HaltError
@@ -41,15 +41,15 @@ from duotrain.worker.links import WorkerLinks, hold_sums
 from duotrain.worker.peer_outbox import is_valid_batch, split_batch
 from duotrain.worker.round_trips import RoundTripMeter
 from duotrain.worker.state_cache import ShardValues, StateCache
+from duotrain.worker.task_plan import WorkerContext, WorkerTaskPlan
 from duotrain.worker.upload_progress import report_upload_progress
-from duotrain.worker.work import Work, WorkerContext
 
 
 async def run_worker(
     options: NodeOptions, server_index: int, worker_index: int, monitor: Monitor
 ) -> None:
     # A worker creates no seed, and its empty log is the audit's evidence of that.
-    FingerprintLog(options.state_directory).close()
+    SeedFingerprintLog(options.state_directory).close()
     async with open_endpoint(options, monitor, worker_index) as endpoint:
         await Worker(options, server_index, worker_index, monitor, endpoint).run()
 
@@ -188,13 +188,13 @@ class Worker:
     def _remove_link(self, other: NodeId) -> None:
         """The report precedes the Failure, so the retry omits one of the link's ends."""
         self._prober.set_connection(other, None)
-        if any(self._lacks_link(attempt.work) for attempt, _ in self._attempts.values()):
+        if any(self._lacks_link(attempt.task_plan) for attempt, _ in self._attempts.values()):
             name = get_node_name(self._options.consortium, other)
             self._fail_attempts(f"a worker lost its connection to {name}")
 
-    def _lacks_link(self, work: Work) -> bool:
+    def _lacks_link(self, task_plan: WorkerTaskPlan) -> bool:
         closed = self._prober.report.closed
-        return work.uses_worker(self._node) and any(map(work.uses_worker, closed))
+        return task_plan.uses_worker(self._node) and any(map(task_plan.uses_worker, closed))
 
     def _check_key_limit(self, connection: Connection, peer_name: str) -> None:
         if self._attempts and not self._result.done():
@@ -323,7 +323,7 @@ class Worker:
             options = self._options.replace_setup_version(assignment.setup_version)
             self._context = self._context._replace(model=options.create_model())
         spec = assignment.attempt
-        work = Work(self._context, assignment, self._mailboxes.open(spec.id))
+        task_plan = WorkerTaskPlan(self._context, assignment, self._mailboxes.open(spec.id))
         inputs = self._cache.find_entry(spec.cache_id)
         lacks_state = inputs is None and self._index in assignment.cached_owner_workers
         base = self._attempts[spec.base_id][0] if spec.base_id in self._attempts else None
@@ -331,7 +331,7 @@ class Worker:
         if spec.worker_weights != self._newest_weights:
             self._newest_weights = spec.worker_weights
             self._publish_state()
-        if lacks_state or self._lacks_link(work):
+        if lacks_state or self._lacks_link(task_plan):
             reason = "a worker lost a connection to another worker, or its cached state"
             self._coordinator.send(messages.Failure(spec.id, reason))
             self._mailboxes.close(spec.id)
@@ -344,8 +344,8 @@ class Worker:
         self._round_trips.report_mean()
         silo_parts = self._context.model.list_parts("step", Sum.SILO)
         self._links.sum_part_count = sum(part.owner_index == 0 for part in silo_parts)
-        self._links.other_group_silos = work.list_other_group_silos()
-        attempt = WorkerAttempt(work, inputs or ShardValues(), base)
+        self._links.other_group_silos = task_plan.list_other_group_silos()
+        attempt = WorkerAttempt(task_plan, inputs or ShardValues(), base)
         if spec.kind in UPDATE_KINDS:
             self._cache.add_entry(spec.id, attempt.results)
         self._attempts[spec.id] = attempt, (task := asyncio.create_task(attempt.run()))

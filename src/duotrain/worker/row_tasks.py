@@ -16,7 +16,7 @@ from duotrain.training.passes import get_row_pass
 from duotrain.training.placement.topology import CHUNK_WINDOW
 from duotrain.worker.sums import Sums
 from duotrain.worker.task_engine import create_engine
-from duotrain.worker.work import Work, get_share
+from duotrain.worker.task_plan import WorkerTaskPlan, get_share
 
 
 class SiloRowPort(NamedTuple):
@@ -31,16 +31,18 @@ class SiloRowPort(NamedTuple):
 
 
 class RowTasks:
-    def __init__(self, work: Work, sums: Sums) -> None:
+    def __init__(self, task_plan: WorkerTaskPlan, sums: Sums) -> None:
         self.round_count = 0
-        self._work = work
+        self._task_plan = task_plan
         self._sums = sums
-        self._ring = work.model.get_ring(work.attempt.kind)
-        row_count = work.model.count_weight_rows(work.attempt.kind) if work.routes else 0
+        self._ring = task_plan.model.get_ring(task_plan.attempt.kind)
+        row_count = (
+            task_plan.model.count_weight_rows(task_plan.attempt.kind) if task_plan.routes else 0
+        )
         self._weights = [asyncio.get_running_loop().create_future() for _ in range(row_count)]
 
     async def run(self) -> None:
-        routes = [self._run_route(*route) for route in self._work.routes]
+        routes = [self._run_route(*route) for route in self._task_plan.routes]
         await run_all([*map(self._receive_weights, range(len(self._weights))), *routes])
         self._weights.clear()
 
@@ -49,17 +51,19 @@ class RowTasks:
         return future.result() if future.done() else await asyncio.shield(future)
 
     async def _receive_weights(self, row_index: int) -> None:
-        work, shards = self._work, dict(enumerate(self._work.model.shards))
+        task_plan, shards = self._task_plan, dict(enumerate(self._task_plan.model.shards))
         arrivals = []
-        if work.model.has_shard_window:  # A large mask is not drawn steps ahead of its use.
-            arrivals = await work.mailbox.get_all(("weights", row_index))
-        mask = draw_weight_mask(work.model, [Seed(work.assignment.weight_seed)], row_index)
-        fused = None if work.is_plaintext else work.model.fused
+        if task_plan.model.has_shard_window:  # A large mask is not drawn steps ahead of its use.
+            arrivals = await task_plan.mailbox.get_all(("weights", row_index))
+        mask = draw_weight_mask(
+            task_plan.model, [Seed(task_plan.assignment.weight_seed)], row_index
+        )
+        fused = None if task_plan.is_plaintext else task_plan.model.fused
         # The folded weights' only use needs public - 2 * mask, which takes half the memory.
         is_doubled = row_index > 0 and fused is not None and fused.fits_doubled_u
         words = np.multiply(mask, -2, out=mask) if is_doubled else np.empty_like(mask)
         while shards:
-            arrivals = arrivals or await work.mailbox.get_all(("weights", row_index))
+            arrivals = arrivals or await task_plan.mailbox.get_all(("weights", row_index))
             while arrivals:
                 shard_index, packed = arrivals.pop()
                 shard = shards.pop(shard_index)
@@ -67,23 +71,25 @@ class RowTasks:
                     shard.put(words, self._ring.unpack_sum(packed, shard.take(words)))
                 else:
                     shard.put(words, self._ring.unpack(packed, (shard.size,)))
-        weights: Any = Doubled(words) if is_doubled else Masked(words, mask, work.server_index)
-        self._weights[row_index].set_result(weights.get_share() if work.is_plaintext else weights)
+        weights: Any = Doubled(words) if is_doubled else Masked(words, mask, task_plan.server_index)
+        self._weights[row_index].set_result(
+            weights.get_share() if task_plan.is_plaintext else weights
+        )
 
     async def _run_route(self, silo_index: int, route_index: int, row_count: int) -> None:
-        work, chunks = self._work, self._work.split_route(silo_index, row_count)
-        program = get_row_pass(work.model, work.attempt.kind).run_rows
+        task_plan, chunks = self._task_plan, self._task_plan.split_route(silo_index, row_count)
+        program = get_row_pass(task_plan.model, task_plan.attempt.kind).run_rows
         port: Any = SiloRowPort(self.load_weights, self._sums, silo_index)
 
         async def run_chunk(index: int) -> None:
             task, pair = (
                 TaskId(silo_index, route_index, index),
-                work.topology.routes[silo_index][route_index],
+                task_plan.topology.routes[silo_index][route_index],
             )
-            engine, link = await create_engine(work, task, pair, self._ring)
+            engine, link = await create_engine(task_plan, task, pair, self._ring)
             await self.load_weights()  # All tasks would otherwise resume and send at once.
             await link.wait_for_capacity()
-            await program(engine, work.model, port, chunks[index].stop - chunks[index].start)
+            await program(engine, task_plan.model, port, chunks[index].stop - chunks[index].start)
             self.round_count = engine.round_count
 
         await run_window(run_chunk, len(chunks), CHUNK_WINDOW)

@@ -21,8 +21,8 @@ from duotrain.training.model import SILO_TERM_SUMS, Sum, SumPart
 from duotrain.training.sum_encoding import SumEncoding, get_term_encoding
 from duotrain.worker.links import send_to_silo
 from duotrain.worker.state_cache import ShardValues
+from duotrain.worker.task_plan import WorkerTaskPlan
 from duotrain.worker.term_archive import TermArchive
-from duotrain.worker.work import Work
 
 MAX_PARTS_PER_ITERATION = 64
 """A sum with more parts, such as a checkpoint of sparse tables, handles one per iteration."""
@@ -31,17 +31,19 @@ MAX_PARTS_PER_ITERATION = 64
 class Sums:
     """A part is finished only once it has every expected term, so no batch is ever partial."""
 
-    def __init__(self, work: Work, results: ShardValues, base: "Sums | None" = None) -> None:
+    def __init__(
+        self, task_plan: WorkerTaskPlan, results: ShardValues, base: "Sums | None" = None
+    ) -> None:
         """base is that of the attempt whose terms a top-up keeps."""
-        self._work = work
+        self._task_plan = task_plan
         self._results = results
-        self._sizes = work.model.get_sum_sizes(work.attempt.kind)
+        self._sizes = task_plan.model.get_sum_sizes(task_plan.attempt.kind)
         self._has_sub_bins = Sum.SUB_BINS in self._sizes
         self._base = base
-        self._term_counts = work.term_counts + self._count_kept_terms()
+        self._term_counts = task_plan.term_counts + self._count_kept_terms()
         self._missing_counts = self._term_counts.copy()
-        is_base = work.attempt.kind == "step" and base is None
-        is_base &= allows_top_ups(work.model, len(work.assignment.table_sizes))
+        is_base = task_plan.attempt.kind == "step" and base is None
+        is_base &= allows_top_ups(task_plan.model, len(task_plan.assignment.table_sizes))
         self._archive: TermArchive | None = TermArchive() if is_base else None
         archive = base._archive if base else self._archive
         self._get_pad = archive.get_pad if archive else draw_term_pad
@@ -54,37 +56,37 @@ class Sums:
         self._masks: dict[int, Words] = {}
         self._last_silos: dict[int, Connection] = {}
         self._serves_last_silo = (
-            work.attempt.kind == "step"
-            and work.model.has_final_plans
-            and not work.is_plaintext
-            and len(work.topology.groups) == 1
+            task_plan.attempt.kind == "step"
+            and task_plan.model.has_final_plans
+            and not task_plan.is_plaintext
+            and len(task_plan.topology.groups) == 1
         )
         create_future = asyncio.get_running_loop().create_future
         self._totals: dict[tuple[Sum, int], asyncio.Future[Words]] = defaultdict(create_future)
 
     async def run(self) -> None:
-        work = self._work
+        task_plan = self._task_plan
         if self._base is not None and self._base._archive is not None:
-            kept_silos = set(work.attempt.kept_silos)
+            kept_silos = set(task_plan.attempt.kept_silos)
             self._base._archive.subscribe(functools.partial(self._keep_term, kept_silos))
         parts = [
             part
             for name in self._sizes
-            for part in work.model.list_parts(work.attempt.kind, name)
-            if self._term_counts[name] or part.owner_index in work.collected_owners
+            for part in task_plan.model.list_parts(task_plan.attempt.kind, name)
+            if self._term_counts[name] or part.owner_index in task_plan.collected_owners
         ]
         await run_all([self._wait_for_parent(), self._receive_seeds(), *map(self._sum_part, parts)])
 
     async def _wait_for_parent(self) -> None:
         """Under `defer`, a step has a sum only after its parent's commit, as the helper assumes."""
-        if self._work.attempt.kind == "step" and self._work.model.finalizes_plans:
-            await self._work.mailbox.get(data_messages.ParentCommitted)
+        if self._task_plan.attempt.kind == "step" and self._task_plan.model.finalizes_plans:
+            await self._task_plan.mailbox.get(data_messages.ParentCommitted)
         self._may_finish.set()
 
     def _count_kept_terms(self) -> Counter[Sum]:
         if self._base is None:
             return Counter()
-        base_work, kept_silos = self._base._work, set(self._work.attempt.kept_silos)
+        base_work, kept_silos = self._base._task_plan, set(self._task_plan.attempt.kept_silos)
         chunk_count = sum(
             len(base_work.split_route(silo_index, row_count))
             for silo_index, _, row_count in base_work.routes
@@ -99,7 +101,7 @@ class Sums:
         if isinstance(key, Sum):
             self.add_term(key, [value])
         else:
-            self._work.mailbox.put(key, (silo_index, value))
+            self._task_plan.mailbox.put(key, (silo_index, value))
 
     def add_row_term(self, silo_index: int, name: Sum, parts: Iterable[Words]) -> None:
         """Add the term of one chunk of a silo's rows."""
@@ -129,33 +131,35 @@ class Sums:
 
     async def release_part(self, part: SumPart, share: Words) -> None:
         """Mask a part of the payload "released". The secondary's share is often ready early."""
-        work, attempt = self._work, self._work.attempt
+        task_plan, attempt = self._task_plan, self._task_plan.attempt
         masked = await self._get_mask(part)
         del self._masks[part.part_index]
         masked += share
-        if work.server_index != part.primary_index:
-            peer = work.get_peer(work.topology.owners[part.owner_index])
+        if task_plan.server_index != part.primary_index:
+            peer = task_plan.get_peer(task_plan.topology.owners[part.owner_index])
             peer.send(data_messages.MaskedShare(attempt.id, part.part_index), masked)
             if not part.part_index:
-                work.links.coordinator.send(data_messages.SeedsReceived(attempt.id))
+                task_plan.links.coordinator.send(data_messages.SeedsReceived(attempt.id))
             return
         header, packed = self._encode_part(part, masked, lacks_own_term=False)
         is_summary = self._has_sub_bins and part.span.start < self._sizes[Sum.SILO]
         if is_summary or (attempt.kind == "step" and Sum.SILO in self._sizes):
-            collectors = work.list_collectors(part.owner_index)
-            work.links.send_to_siblings(collectors, header, packed)
-            work.links.send_to_silos(header, packed, skipped=self._last_silos.get(part.part_index))
-        work.links.coordinator.send(header, masked)
+            collectors = task_plan.list_collectors(part.owner_index)
+            task_plan.links.send_to_siblings(collectors, header, packed)
+            task_plan.links.send_to_silos(
+                header, packed, skipped=self._last_silos.get(part.part_index)
+            )
+        task_plan.links.coordinator.send(header, masked)
 
     def _get_term_encoding(self, part: SumPart) -> SumEncoding:
-        attempt = self._work.attempt
-        return get_term_encoding(self._work.model, attempt.kind, attempt.sum_bit_count, part)
+        attempt = self._task_plan.attempt
+        return get_term_encoding(self._task_plan.model, attempt.kind, attempt.sum_bit_count, part)
 
     def _encode_part(
         self, part: SumPart, masked: Words, lacks_own_term: bool
     ) -> tuple[data_messages.ReleasedPart, Words]:
         """Clear the bits of masked that are above its ring, and return the silos' message."""
-        attempt, encoding = self._work.attempt, self._get_term_encoding(part)
+        attempt, encoding = self._task_plan.attempt, self._get_term_encoding(part)
         flags = lacks_own_term, self._has_sub_bins
         header = data_messages.ReleasedPart(
             attempt.id, attempt.step, part.part_index, *flags, attempt.sum_bit_count
@@ -164,12 +168,12 @@ class Sums:
 
     async def _get_mask(self, part: SumPart) -> Words:
         """Return this server's mask on a part. The primary adds the secondary's masked share."""
-        work = self._work
+        task_plan = self._task_plan
         if part.part_index not in self._masks:
-            seed = derive_payload_seed(Seed(work.assignment.release_seed), "released")
+            seed = derive_payload_seed(Seed(task_plan.assignment.release_seed), "released")
             mask = Stream(seed, part.span.start).draw_words(part.size)
-            if work.server_index == part.primary_index and not work.is_plaintext:
-                share = await work.mailbox.get(("masked share", part.part_index))
+            if task_plan.server_index == part.primary_index and not task_plan.is_plaintext:
+                share = await task_plan.mailbox.get(("masked share", part.part_index))
                 mask += check_payload_size(share, part.size)
             self._masks[part.part_index] = mask
         return self._masks[part.part_index]
@@ -179,40 +183,40 @@ class Sums:
 
         The silo could subtract its own term from the whole sum, so it learns nothing more.
         """
-        work, attempt = self._work, self._work.attempt
+        task_plan, attempt = self._task_plan, self._task_plan.attempt
         await self._add_messages("term", part, silo_indexes, total, remaining_count=1)
         if silo_indexes:
             masked = total + await self._get_mask(part)
-            if connection := work.links.find_participant(min(silo_indexes), attempt.id):
+            if connection := task_plan.links.find_participant(min(silo_indexes), attempt.id):
                 self._last_silos[part.part_index] = connection
                 send_to_silo(connection, *self._encode_part(part, masked, lacks_own_term=True))
 
     async def _receive_seeds(self) -> None:
         """A silo sends its seed once it is connected, so it then gets all that is sent to it."""
-        work, attempt = self._work, self._work.attempt
-        while len(self._seeds) < len(work.collected_silos):
-            for silo_index, seed in await work.mailbox.get_all("term seed"):
-                if silo_index in self._seeds or silo_index not in work.collected_silos:
+        task_plan, attempt = self._task_plan, self._task_plan.attempt
+        while len(self._seeds) < len(task_plan.collected_silos):
+            for silo_index, seed in await task_plan.mailbox.get_all("term seed"):
+                if silo_index in self._seeds or silo_index not in task_plan.collected_silos:
                     raise ValueError(f"unexpected seed from silo {silo_index}")
                 self._seeds[silo_index] = Seed(seed)
                 if self._archive is not None:
                     self._archive.add_entry("term seed", silo_index, seed)
         self._has_seeds.set()
-        is_first_collector = 0 in work.collected_owners
+        is_first_collector = 0 in task_plan.collected_owners
         has_silo_gradient = attempt.kind == "step" and Sum.SILO in self._sizes
-        is_sum_final = self._has_sub_bins or (has_silo_gradient and work.model.has_final_plans)
-        if is_first_collector and has_silo_gradient and work.model.finalizes_plans:
-            is_sum_final = await work.mailbox.get(FinalizePlan)
+        is_sum_final = self._has_sub_bins or (has_silo_gradient and task_plan.model.has_final_plans)
+        if is_first_collector and has_silo_gradient and task_plan.model.finalizes_plans:
+            is_sum_final = await task_plan.mailbox.get(FinalizePlan)
         if is_first_collector and is_sum_final:
-            seed = work.assignment.release_seed
+            seed = task_plan.assignment.release_seed
             message = data_messages.ReleaseSeed(attempt.id, attempt.step, seed, self._has_sub_bins)
-            work.links.send_to_silos(message)
+            task_plan.links.send_to_silos(message)
 
     async def _sum_part(self, part: SumPart) -> None:
-        work, attempt = self._work, self._work.attempt
-        ring = work.model.get_ring(attempt.kind, part.name)
-        silo_indexes = work.list_term_silos(part)
-        is_owner, has_tasks = work.is_owner(part.owner_index), self._term_counts[part.name]
+        task_plan, attempt = self._task_plan, self._task_plan.attempt
+        ring = task_plan.model.get_ring(attempt.kind, part.name)
+        silo_indexes = task_plan.list_term_silos(part)
+        is_owner, has_tasks = task_plan.is_owner(part.owner_index), self._term_counts[part.name]
         if not (is_owner or has_tasks or silo_indexes):
             return
         if not (is_owner or silo_indexes):  # No copy of the whole model is allocated steps ahead.
@@ -220,7 +224,7 @@ class Sums:
         if part.name is Sum.SILO:
             await self._wait_for_own_iteration(part)
         total = np.zeros(part.size, np.int64)
-        if work.server_index == part.primary_index:
+        if task_plan.server_index == part.primary_index:
             if part.name is Sum.SILO and self._serves_last_silo and len(silo_indexes) > 1:
                 await self._serve_last_silo(part, silo_indexes, total)
             await self._add_messages("term", part, silo_indexes, total)
@@ -231,13 +235,13 @@ class Sums:
                 total += self._get_pad(self._seeds[silo_index], part)
         if has_tasks:
             await self._has_task_terms[part.name].wait()
-            total += work.model.take_part(part, self._task_totals[part.name])
+            total += task_plan.model.take_part(part, self._task_totals[part.name])
         if not is_owner:
             header = data_messages.PartialSum(attempt.id, part.name, part.part_index)
             packed = self._get_term_encoding(part).pack(total)
-            work.links.siblings[work.owner_workers[part.owner_index]].send(header, packed)
+            task_plan.links.siblings[task_plan.owner_workers[part.owner_index]].send(header, packed)
             return
-        siblings = work.list_summing_workers(part) - {work.worker_index}
+        siblings = task_plan.list_summing_workers(part) - {task_plan.worker_index}
         await self._add_messages("partial sum", part, siblings, total)
         if part.name is Sum.SILO:
             await self._wait_for_own_iteration(part)
@@ -247,8 +251,11 @@ class Sums:
         await self._finish_part(part, ring.extend_sign(total))
 
     async def _wait_for_own_iteration(self, part: SumPart) -> None:
-        work = self._work
-        if len(work.model.list_parts(work.attempt.kind, part.name)) > MAX_PARTS_PER_ITERATION:
+        task_plan = self._task_plan
+        if (
+            len(task_plan.model.list_parts(task_plan.attempt.kind, part.name))
+            > MAX_PARTS_PER_ITERATION
+        ):
             async with self._iteration_lock:  # Pings and steps are served between two parts.
                 await asyncio.sleep(0)
 
@@ -258,17 +265,23 @@ class Sums:
         """Remove each sender from senders, until at most remaining_count are left."""
         encoding, mailbox_key = self._get_term_encoding(part), (key, part.name, part.part_index)
         while len(senders) > remaining_count:
-            for sender, words in await self._work.mailbox.get_all(mailbox_key):
+            for sender, words in await self._task_plan.mailbox.get_all(mailbox_key):
                 senders.remove(sender)
                 if self._archive is not None and key == "term":
                     self._archive.add_entry(mailbox_key, sender, words)
                 total += encoding.unpack(words, total.size)
-                if key == "term" and part.name is Sum.SILO and self._work.attempt.kind == "step":
+                if (
+                    key == "term"
+                    and part.name is Sum.SILO
+                    and self._task_plan.attempt.kind == "step"
+                ):
                     offset_bytes = words.nbytes * part.span.start // part.size
-                    self._work.links.part_timer.record_term(sender, part.part_index, offset_bytes)
+                    self._task_plan.links.part_timer.record_term(
+                        sender, part.part_index, offset_bytes
+                    )
 
     async def _finish_part(self, part: SumPart, total: Words) -> None:
-        work, attempt = self._work, self._work.attempt
+        task_plan, attempt = self._task_plan, self._task_plan.attempt
         self._totals[part.name, part.part_index].set_result(total)
         if part.name is Sum.SERVER:
             if attempt.kind == "step":
@@ -276,7 +289,7 @@ class Sums:
                 await asyncio.sleep(0)  # The next attempt's update goes first.
             name: data_messages.ShareName = "gradient" if attempt.kind == "step" else "state"
             header = data_messages.ResultShare(attempt.id, name, part.part_index)
-            work.links.coordinator.send(header, total)
+            task_plan.links.coordinator.send(header, total)
         elif part.name is Sum.SILO and (
             part.part_index or attempt.kind not in ("setup", "validation")
         ):

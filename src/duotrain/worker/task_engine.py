@@ -10,7 +10,7 @@ from duotrain.ring.types import Words
 from duotrain.ring.wire import Ring
 from duotrain.training.placement.topology import Pair
 from duotrain.worker.plaintext import PlaintextServerEngine
-from duotrain.worker.work import Work
+from duotrain.worker.task_plan import WorkerTaskPlan
 
 
 class TaskLink:
@@ -19,15 +19,17 @@ class TaskLink:
     A task sends only between two inputs, so each receive call also waits for send capacity.
     """
 
-    def __init__(self, work: Work, task: TaskId, pair: Pair, owner: Connection) -> None:
+    def __init__(
+        self, task_plan: WorkerTaskPlan, task: TaskId, pair: Pair, owner: Connection
+    ) -> None:
         self.result_rate: int | None = None
-        self._header = TaskWords(work.attempt.id, task)
-        self._mailbox = work.mailbox
-        self._peer_outbox = work.get_outbox(pair)
+        self._header = TaskWords(task_plan.attempt.id, task)
+        self._mailbox = task_plan.mailbox
+        self._peer_outbox = task_plan.get_outbox(pair)
         self._owner = owner
-        links = [work.get_peer(pair)]
+        links = [task_plan.get_peer(pair)]
         if task.route_index is None:
-            links += [work.links.coordinator, *work.links.siblings.values()]
+            links += [task_plan.links.coordinator, *task_plan.links.siblings.values()]
         self._connections = [owner, *(link.connection for link in links if link.connection)]
 
     def send_to_peer(self, words: Words) -> None:
@@ -53,14 +55,18 @@ class TaskLink:
                 await connection.wait_for_capacity(TASK_CAPACITY_BYTES)
 
 
-async def create_engine(work: Work, task: TaskId, pair: Pair, ring: Ring) -> tuple[Any, TaskLink]:
+async def create_engine(
+    task_plan: WorkerTaskPlan, task: TaskId, pair: Pair, ring: Ring
+) -> tuple[Any, TaskLink]:
     """Wait for the dealer's seed. Return a ServerEngine, or its stand-in in plaintext mode."""
-    message, owner = await work.mailbox.get((task, "seed"))
-    link = TaskLink(work, task, pair, owner)
+    message, owner = await task_plan.mailbox.get((task, "seed"))
+    link = TaskLink(task_plan, task, pair, owner)
     link.result_rate = message.result_rate
-    if work.is_plaintext:
+    if task_plan.is_plaintext:
         return PlaintextServerEngine(link), link
     stream = Stream(Seed(message.seed))
-    is_narrow = task.route_index is not None and work.attempt.has_narrow_upload
-    bit_count = is_narrow * work.model.server.input_bit_count
-    return ServerEngine(work.server_index, task.primary_index, stream, link, ring, bit_count), link
+    is_narrow = task.route_index is not None and task_plan.attempt.has_narrow_upload
+    bit_count = is_narrow * task_plan.model.server.input_bit_count
+    return ServerEngine(
+        task_plan.server_index, task.primary_index, stream, link, ring, bit_count
+    ), link

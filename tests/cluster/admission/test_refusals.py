@@ -181,7 +181,7 @@ def test_silo_continues_with_a_table_that_was_replaced_before_the_first_commit(w
     with create_run(workspace) as run:
         run.start_nodes("orchestrator", "helper", *run.silo_names)
         run.wait_until(
-            lambda: run.control.find_events(node="bank-001", type="Subscribe"), "welcome"
+            lambda: run.control.find_events(node="bank-001", type="Subscribe"), "SessionConfig"
         )
         with run.take_offline("orchestrator", "helper", "bank-000"):
             data_path = workspace.data_directory / "bank-000.parquet"

@@ -23,7 +23,7 @@ SERVER_WRITES = [
 CONTRIBUTIONS = [f"Contribution {name}" for name in ("server", "row_checks", "silo", "sub_bins")]
 OPENINGS = [f"Opening {name}" for name in ("released", "gradient", "state")]
 STORED_SHARES = ["StoredShare state", "StoredShare gradient"]
-RESULT_SHARES = [f"ResultShare {name}" for name in ("state", "gradient", "verdict", "export")]
+RESULT_SHARES = [f"ResultShare {name}" for name in ("state", "gradient", "check_result", "export")]
 TASK_MESSAGES = ["Assignment", *STORED_SHARES, "TaskSeed", "TaskWords", "TermSeed", "Close"]
 WORKER_OUTPUTS = ["TaskWords", *RESULT_SHARES, "ReleaseSeed"]
 # Each test kills at every point that occurs. These points must be among them.
@@ -43,7 +43,7 @@ EXPECTED_OPERATIONS = {
         *OPENINGS,
         "CheckShare",
         "ChainCommit",
-        "Release",
+        "RecordDelivery",
         "Finish",
     ],
     ("orchestrator", "receive"): [
@@ -65,7 +65,7 @@ EXPECTED_OPERATIONS = {
         "ChainAcknowledgement",
         "ChainSummary",
         "CheckShare",
-        "Release",
+        "RecordDelivery",
     ],
     ("helper", "receive"): [
         "Propose",
@@ -98,7 +98,7 @@ EXPECTED_OPERATIONS = {
         "TaskWords",
         "ReleaseSeed",
         "ReleasedPart",
-        "Release",
+        "RecordDelivery",
     ],
 }
 # With two worker pairs, each owns a shard. The second also runs the checks and the clipping.

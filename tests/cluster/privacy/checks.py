@@ -112,7 +112,7 @@ def find_misrouted_messages(capture: Capture) -> list[str]:
             for name, messages in capture.messages.items()
             for message in messages
             if (message.type_name in INTERNAL_TYPES and message.sender != name)
-            or message.type_name in ("Release", "ReleaseSeed")
+            or message.type_name in ("RecordDelivery", "ReleaseSeed")
         }
     )
 

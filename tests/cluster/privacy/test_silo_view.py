@@ -54,7 +54,7 @@ def test_banks_receive_only_check_bits_and_the_released_payloads(tmp_path, loss_
     messages = record_silo_messages(workspace)
     word_counts = count_words(messages)
     assert "TaskWords" in word_counts
-    assert set(+word_counts) <= {"CheckShare", "Release", "ReleasedHalf"}
+    assert set(+word_counts) <= {"CheckShare", "RecordDelivery", "ReleasedHalf"}
 
     shares = defaultdict(dict)
     for message in (message for message in messages if message.type_name == "CheckShare"):

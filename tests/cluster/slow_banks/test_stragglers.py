@@ -39,7 +39,7 @@ STEP_POINTS = [
     (LARGEST, "before send Done"),
     (LARGEST, "after send Done"),
     (LARGEST, "before receive ReleasedPart"),
-    (LARGEST, "before receive Release"),
+    (LARGEST, "before receive RecordDelivery"),
     (SMALLEST, "before send TaskSeed of the optimizer"),
     (SMALLEST, "after send TaskSeed of the optimizer"),
 ]
@@ -253,8 +253,8 @@ def test_no_responsive_silo_is_deferred_after_a_worker_outage(tmp_path):
         assert finish_and_verify(run) == run.workspace.run_reference()
 
 
-def test_no_responsive_silo_is_deferred_after_a_late_welcome_of_the_helper(tmp_path):
-    """The helper welcomes nobody until the largest bank has reached it too."""
+def test_no_responsive_silo_is_deferred_after_a_late_session_config_of_the_helper(tmp_path):
+    """The helper sends no SessionConfig until the largest bank has reached it too."""
     with start_run_without_answer_timeout(tmp_path, 40) as run:
         (run.control.directory / f"delay-{SMALLEST}").touch()
         (block_path := run.control.directory / f"block-helper-{LARGEST}").touch()

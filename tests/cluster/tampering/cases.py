@@ -47,7 +47,7 @@ BETWEEN_COORDINATORS = {
     ),
 }
 COORDINATOR_TO_SILO = {
-    **dict.fromkeys(["CheckShare", "Release"], "new"),
+    **dict.fromkeys(["CheckShare", "RecordDelivery"], "new"),
     "SessionConfig": "resumed",
     "CompactPlan": None,  # Below `Connection.send`, so a test sees it only if it injects one.
     **dict.fromkeys(
@@ -92,11 +92,11 @@ DATA_ROUTES = {
 ANY_LINK_NAMES = {"Greeting", "Ping", "Pong"}
 RECURRING_NAMES = {
     *("Propose", "Accept", "Begin", "Opening", "ChainTag", "ChainCommit", "ChainAcknowledgement"),
-    *("Announce", "Release", "CheckShare", *itertools.chain(*DATA_ROUTES.values())),
+    *("Announce", "RecordDelivery", "CheckShare", *itertools.chain(*DATA_ROUTES.values())),
 }
 SHARE_NAMES = {"Opening", "TaskWords", "TaskBatch", "MaskedShare", "ReleasedPart"}
 """Nothing authenticates these payloads, so an error in one may change the model."""
-PAYLOAD_NAMES = {*SHARE_NAMES, "CheckShare", "Release", "ChainRecords", "ChainPayload"}
+PAYLOAD_NAMES = {*SHARE_NAMES, "CheckShare", "RecordDelivery", "ChainRecords", "ChainPayload"}
 PAYLOAD_ERRORS = {
     "plus-one": lambda words: words + 1,
     "top-bit": lambda words: words ^ np.int64(-(2**63)),
@@ -162,7 +162,11 @@ class Case(NamedTuple):
     def may_stall(self) -> bool:
         """With a wrong step, a silo discards the sum early, as if it had been withheld."""
         has_wrong_step = self.path == ("step",) or self.action == "inject"
-        return self.is_data_case() and self.message_name.startswith("Release") and has_wrong_step
+        return (
+            self.is_data_case()
+            and self.message_name.startswith("RecordDelivery")
+            and has_wrong_step
+        )
 
     def is_data_case(self) -> bool:
         return self.message_name in DATA_ROUTES.get(self.link, {})

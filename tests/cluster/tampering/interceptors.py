@@ -42,7 +42,7 @@ class FailCheck(Interceptor):
     """
 
     def __init__(self, runner: Runner, check_owner: str, step: int = 2) -> None:
-        self._limit = create_model(runner).get_row_guards("step")[0].limit
+        self._limit = create_model(runner).get_row_checks("step")[0].limit
         self._check_owner, self._step = check_owner, step
 
     def handle_input(self, connection, message, payload) -> None:

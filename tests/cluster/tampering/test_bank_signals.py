@@ -116,7 +116,7 @@ def test_withheld_results_do_not_accumulate(
         model, mock.Mock(state_directory=tmp_path, party_name="bank"), results.append
     )
     headers = [CheckShare(bytes([number]), index, "step") for number, index in enumerate(indexes)]
-    share = np.zeros(len(model.get_guards("step")), np.int64)
+    share = np.zeros(len(model.get_range_checks("step")), np.int64)
     for header in headers:
         opener.add_share(honest_index, header, share + has_failed)
     for header in reversed(headers):

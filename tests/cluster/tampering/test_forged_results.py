@@ -35,7 +35,7 @@ class RecordMarker(RecordInput):
 
 
 class FalsifyEarlySum(Interceptor):
-    """One bank gets a false early sum of `step`, and no Release until it has used that sum.
+    """One bank gets a false early sum of `step`, and no RecordDelivery until it has used that sum.
 
     Sums of unknown attempts then displace the false one, so that the bank requests the true one.
     """
@@ -58,7 +58,7 @@ class FalsifyEarlySum(Interceptor):
         is_target = connection.peer_name == self._bank_name
         if is_target and isinstance(message, data_messages.ReleasedPart):
             arrays = [array + 2**30 * (message.step == self._step) for array in arrays]
-        if is_target and isinstance(message, messages.Release):
+        if is_target and isinstance(message, messages.RecordDelivery):
             position = message.record.step, message.record.kind
             if position > (self._step - 1, "step"):
                 self._releases.append((connection, message, *arrays))

@@ -135,7 +135,7 @@ def test_bank_unmasks_at_most_two_uncommitted_steps_and_one_under_defer(
         return {event["step"] for event in events if (event["step"] or 0) > last_step}
 
     assert 2 in find_uncommitted_steps("ReleasedPart") <= {last_step + 1, last_step + 2}
-    assert not find_uncommitted_steps("Release")
+    assert not find_uncommitted_steps("RecordDelivery")
     if policy == "defer":
         assert find_uncommitted_steps("ReleaseSeed") <= {last_step + 1}
 
@@ -148,7 +148,7 @@ class RecordKeysAndWeights(Interceptor):
 
         @wrap_function(RowTasks, "load_weights")
         async def load_weights(original, tasks, *arguments):
-            weights, attempt = await original(tasks, *arguments), tasks._work.attempt
+            weights, attempt = await original(tasks, *arguments), tasks._task_plan.attempt
             if attempt.kind == "validation":
                 self.record_event("weights", id=attempt.id.hex(), words=weights.public.tolist())
             return weights

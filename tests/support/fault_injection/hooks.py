@@ -29,7 +29,7 @@ MESSAGE_FIELDS: dict[str, Callable[[Any], dict[str, Any]]] = {
     "ChainCommit": lambda message: {"hash": message.record_hash.hex()},
     "ChainAcknowledgement": lambda message: {"hash": message.record_hash.hex()},
     "ChainSynchronized": lambda message: {"hash": message.head_hash.hex()},
-    "Release": lambda message: {"hash": compute_record_hash(message.record).hex()},
+    "RecordDelivery": lambda message: {"hash": compute_record_hash(message.record).hex()},
     "PayloadRequest": lambda message: {"index": message.index},
     "ReleaseSeed": lambda message: {"step": message.step, "attempt": message.attempt_id.hex()},
     "FinalizePlan": lambda message: {"attempt": message.attempt_id.hex()},
@@ -141,14 +141,14 @@ class Hooks:
 
         @wrap_function(Sums, "run")
         def run_sums(original, sums):
-            if (attempt := sums._work.attempt).kept_silos:
+            if (attempt := sums._task_plan.attempt).kept_silos:
                 ids = {"attempt": attempt.id.hex(), "base": attempt.base_id.hex()}
                 self._record_event("top_up", kept_silos=attempt.kept_silos, **ids)
             return original(sums)
 
         @wrap_function(RowTasks, "_run_route")
         def run_route(original, tasks, silo_index, route_index, row_count):
-            attempt = tasks._work.attempt.id.hex()
+            attempt = tasks._task_plan.attempt.id.hex()
             self._record_event("rows", attempt=attempt, silo_index=silo_index, row_count=row_count)
             return original(tasks, silo_index, route_index, row_count)
 

@@ -92,7 +92,7 @@ def skip_silo() -> None:
 def release_seeds_under_defer() -> None:
     @wrap_function(Sums, "_receive_seeds")
     async def receive_seeds(original, sums):
-        sums._work.mailbox.put(messages.FinalizePlan, True)
+        sums._task_plan.mailbox.put(messages.FinalizePlan, True)
         await original(sums)
 
 
@@ -132,7 +132,7 @@ def delay_records() -> None:
 
     @wrap_function(Connection, "deliver_message")
     def deliver_message(original, connection, message, payload):
-        if isinstance(message, messages.Release) and message.record.step > 2:
+        if isinstance(message, messages.RecordDelivery) and message.record.step > 2:
             asyncio.get_running_loop().call_later(0.5, original, connection, message, payload)
         else:
             original(connection, message, payload)
@@ -179,7 +179,7 @@ def corrupt_sketch() -> None:
 
     @wrap_function(Sums, "release_part")
     async def release_part(original, sums, part, share):
-        attempt, size = sums._work.attempt, sums._work.model.silo_sum_size
+        attempt, size = sums._task_plan.attempt, sums._task_plan.model.silo_sum_size
         if (attempt.kind, attempt.step, part.span.stop) == ("step", AFFECTED_STEP, size):
             share = share.copy()
             share[-5] += 1

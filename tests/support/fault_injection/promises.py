@@ -50,7 +50,9 @@ def _check_durability(events: Sequence[Event], chain: History) -> Iterator[str]:
             case {"event": "send", "type": name} if name in DURABILITY_CLAIMS:
                 if event["hash"] not in held_hashes[process]:
                     yield f"{node} sent {name} before the fsync of record {event['hash']}"
-            case {"event": "send", "type": "Release" | "Begin"} | {"event": "accept" | "report"}:
+            case {"event": "send", "type": "RecordDelivery" | "Begin"} | {
+                "event": "accept" | "report"
+            }:
                 is_initial = event.get("step") == 0
                 record_hash = event.get("hash") or step_hashes.get(event["step"])
                 if record_hash is None and is_initial:

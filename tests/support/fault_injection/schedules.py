@@ -68,7 +68,7 @@ class RandomFaults:
                 "store record *",
                 "send Chain[CAS]*",
                 "receive Chain[CARP]*",
-                "* Release",
+                "* RecordDelivery",
                 "* Opening *",
             ]
         )

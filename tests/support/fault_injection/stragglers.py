@@ -36,7 +36,7 @@ SUBSCRIBE_DELAY_SECONDS = 0.2
 def get_attempt_id(message):
     if isinstance(message, messages.Announce):
         return message.attempt.id
-    if isinstance(message, messages.Release):
+    if isinstance(message, messages.RecordDelivery):
         return message.record.attempt
     return getattr(message, "attempt_id", None)
 

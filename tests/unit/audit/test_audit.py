@@ -7,7 +7,11 @@ from contextlib import closing
 import pytest
 
 from duotrain.audit.log_audit import audit_directories
-from duotrain.commit.fingerprints import FINGERPRINT_FILE_NAME, FingerprintLog, read_fingerprints
+from duotrain.commit.fingerprints import (
+    FINGERPRINT_FILE_NAME,
+    SeedFingerprintLog,
+    read_fingerprints,
+)
 from duotrain.commit.history import read_history
 from duotrain.errors import StorageError
 from duotrain.storage.state_directory import DirectoryLock
@@ -44,8 +48,8 @@ async def test_a_repeated_attempt_is_found(pair):
 def test_a_repeated_seed_is_found(tmp_path, request, second_name):
     directories = [tmp_path / "first", tmp_path / second_name]
     with (
-        closing(FingerprintLog(directories[0])) as first,
-        closing(FingerprintLog(directories[1])) as second,
+        closing(SeedFingerprintLog(directories[0])) as first,
+        closing(SeedFingerprintLog(directories[1])) as second,
     ):
         for directory in set(directories):
             (directory / "head.v1").touch()
@@ -61,7 +65,7 @@ def test_a_repeated_seed_is_found(tmp_path, request, second_name):
 def test_a_torn_entry_hides_no_other_and_no_seed_is_stored(tmp_path):
     path = tmp_path / FINGERPRINT_FILE_NAME
     path.write_bytes(b"0123abc")
-    with closing(FingerprintLog(tmp_path)) as log:
+    with closing(SeedFingerprintLog(tmp_path)) as log:
         seed = log.generate_seed()
     assert read_fingerprints(path).tobytes() == seed.get_fingerprint()
     assert seed.key.hex()[:32] not in path.read_text()
@@ -91,7 +95,7 @@ def test_a_fingerprint_becomes_durable_while_the_node_runs(tmp_path, monkeypatch
     recorder = FsyncRecorder(monkeypatch, tmp_path)
 
     async def log_seeds():
-        with closing(FingerprintLog(tmp_path)) as log:
+        with closing(SeedFingerprintLog(tmp_path)) as log:
             for _ in range(3):
                 log.generate_seed()
                 await wait_until(lambda: recorder.is_durable(tmp_path / FINGERPRINT_FILE_NAME))

@@ -145,12 +145,12 @@ def test_identity_that_the_consortium_does_not_list_fails(invoke, create_consort
     ],
 )
 def test_prediction_names_the_slow_party(predict_speed, job, slow_party, link, resource):
-    baseline, prediction = predict_speed(job), predict_speed(job, **{slow_party: link})
+    baseline, estimate = predict_speed(job), predict_speed(job, **{slow_party: link})
     if resource == "latency" and job.get("model") == {"silo": []}:
-        assert prediction == baseline  # A streamed step waits for no bank's round trip.
+        assert estimate == baseline  # A streamed step waits for no bank's round trip.
         return
-    assert (prediction.party, prediction.resource) == (slow_party, resource)
-    assert prediction.seconds > baseline.seconds
+    assert (estimate.party, estimate.resource) == (slow_party, resource)
+    assert estimate.seconds > baseline.seconds
 
 
 @pytest.mark.parametrize(
@@ -164,8 +164,8 @@ def test_prediction_names_the_slow_party(predict_speed, job, slow_party, link, r
     ids=["fused", "not-fused", "no-silo-layers", "no-server-layers"],
 )
 def test_prediction_counts_a_silos_round_trips(predict_speed, model, expected_count):
-    prediction = predict_speed({"model": model}, alpha=LinkMeasurement(60.0, 1e9, 1e9))
-    assert prediction.seconds / 60 == pytest.approx(expected_count, abs=0.01)
+    estimate = predict_speed({"model": model}, alpha=LinkMeasurement(60.0, 1e9, 1e9))
+    assert estimate.seconds / 60 == pytest.approx(expected_count, abs=0.01)
 
 
 def test_prediction_overlaps_the_server_update_with_a_distant_silo(predict_speed):

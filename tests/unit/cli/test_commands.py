@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from duotrain.cli import consortium as onboarding
+from duotrain.cli import consortium as consortium_commands
 from duotrain.cli.main import COMMANDS
 from duotrain.config.consortium import load_consortium
 from duotrain.launcher.run_directory import RunDirectory
@@ -68,7 +68,7 @@ def test_unexpected_exception_prints_frames_but_not_its_message(invoke, monkeypa
     def raise_with_value(path):
         raise ValueError("activation 0.8125")
 
-    monkeypatch.setattr(onboarding, "load_job", raise_with_value)
+    monkeypatch.setattr(consortium_commands, "load_job", raise_with_value)
     outcome = invoke("hash", "job.toml")
     assert outcome.exit_status == 1
     (line,) = outcome.stderr.splitlines()

@@ -15,7 +15,7 @@ from duotrain.audit.evidence import collect_evidence
 from duotrain.audit.evidence_file import encode_evidence
 from duotrain.audit.log_audit import audit_directories
 from duotrain.audit.summary import describe_audit_evidence
-from duotrain.commit.fingerprints import FingerprintLog
+from duotrain.commit.fingerprints import SeedFingerprintLog
 from duotrain.commit.record import decode_record, derive_mask_seed
 from duotrain.commit.silo_head import SiloHeadStore
 from duotrain.errors import ConfigError
@@ -114,8 +114,8 @@ def test_a_corrupt_payload_is_found(invoke, run_directory, write_files):
 
 def test_a_seed_of_two_parties_is_found(invoke, run_directory, write_files):
     with (
-        closing(FingerprintLog(run_directory / "bank-000")) as first,
-        closing(FingerprintLog(run_directory / "helper")) as second,
+        closing(SeedFingerprintLog(run_directory / "bank-000")) as first,
+        closing(SeedFingerprintLog(run_directory / "helper")) as second,
     ):
         second.append_seed(first.generate_seed())
     assert list_failed_checks(invoke, write_files()) == {"randomness"}
@@ -207,7 +207,7 @@ def test_a_node_that_is_given_twice_counts_once(invoke, run_directory, write_fil
     invoke("evidence", "--run-dir", run_directory, "-o", "all.json")
     paths = ["all.json", *write_files(), "--run-dir", run_directory]
     assert read_passing_audit(invoke, *paths) == expected
-    with closing(FingerprintLog(run_directory / "bank-000")) as log:
+    with closing(SeedFingerprintLog(run_directory / "bank-000")) as log:
         seed = log.generate_seed()
         invoke("report", run_directory / "bank-000", "--with", "all.json")
         assert "The audit passed" in Path("report.html").read_text()
@@ -248,7 +248,10 @@ def write_file(directory):
 
 
 def store_head(directory, *records):
-    with closing(SiloHeadStore(directory, JOB_HASH)) as heads, closing(FingerprintLog(directory)):
+    with (
+        closing(SiloHeadStore(directory, JOB_HASH)) as heads,
+        closing(SeedFingerprintLog(directory)),
+    ):
         for record in records:
             heads.accept_record(record)
 

@@ -11,7 +11,7 @@ import pytest
 from duotrain.commit.ledger import Ledger
 from duotrain.commit.persistence.payload_files import PAYLOAD_DIRECTORY_NAME
 from duotrain.coordinator.attempt import CoordinatorAttempt
-from duotrain.coordinator.silos.record_stream import ReleaseSource
+from duotrain.coordinator.silos.record_stream import RecordDeliverySource
 from duotrain.protocol.messages import Attempt
 from duotrain.training.model import SplitModel
 from support.scale_harness import create_job, list_layers
@@ -69,7 +69,9 @@ def test_cache_of_released_payloads_is_bounded_by_bytes():
         return payload
 
     async def read_halves():
-        source = ReleaseSource(mock.Mock(read_payload=read_payload), b"", 0, True, mock.Mock())
+        source = RecordDeliverySource(
+            mock.Mock(read_payload=read_payload), b"", 0, True, mock.Mock()
+        )
         for index in range(ATTEMPT_COUNT):
             record = mock.Mock(index=index, payload_digests={"released": b"digest"})
             await asyncio.gather(*(source.read_half(record) for _ in range(3)))

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 
-from duotrain.commit.fingerprints import FingerprintLog
+from duotrain.commit.fingerprints import SeedFingerprintLog
 from duotrain.commit.ledger import Ledger
 from duotrain.commit.replication.messages import ChainSummary
 from duotrain.config.job_file import get_job_hash
@@ -43,7 +43,7 @@ def test_orchestrator_reconnects_if_the_connection_closes_right_after_the_greeti
                 (
                     MetricsStore(directory),
                     FinalPlanStore(directory, 1, ledger.writes),
-                    FingerprintLog(directory),
+                    SeedFingerprintLog(directory),
                 ),
             )
             finder = CoordinatorFinder(endpoint, options.consortium.helper)

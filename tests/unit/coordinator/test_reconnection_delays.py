@@ -8,7 +8,7 @@ from unittest import mock
 import pytest
 
 from duotrain.coordinator.planning.planner import StragglerPolicy
-from duotrain.coordinator.silos.record_stream import ReleaseSource, SiloLink
+from duotrain.coordinator.silos.record_stream import RecordDeliverySource, SiloLink
 from duotrain.coordinator.silos.silo_registry import MAX_FEED_DELAY_SECONDS, SiloRegistry
 from duotrain.coordinator.silos.standby_delay import MAX_DELAY_SECONDS
 from duotrain.net.endpoint import Endpoint
@@ -97,7 +97,7 @@ def test_subscription_pings_the_same_replicas_earlier_connection():
     assert [len(link.connection.sent) for link in links] == [1, 0, 0]
 
 
-def measure_welcome_times(options, arrivals, on_second_1=lambda ledger, connections: None):
+def measure_session_config_times(options, arrivals, on_second_1=lambda ledger, connections: None):
     """arrivals holds a (time, replica index, lag in records) for each connection of one silo."""
 
     async def connect_replicas():
@@ -106,13 +106,13 @@ def measure_welcome_times(options, arrivals, on_second_1=lambda ledger, connecti
         ledger.is_other_run.return_value = False
         ledger.list_checkpoints.return_value = []
         registry = SiloRegistry(
-            options, ReleaseSource(ledger, b"", 0, True, mock.Mock()), mock.Mock()
+            options, RecordDeliverySource(ledger, b"", 0, True, mock.Mock()), mock.Mock()
         )
         ledger.record_count, times = RECORD_COUNT, {}
         connections = [create_replica(*arrival[1:]) for arrival in arrivals]
 
         async def connect_replica(index):
-            connections[index].send = lambda welcome: times.update({index: loop.time()})
+            connections[index].send = lambda config: times.update({index: loop.time()})
             await asyncio.sleep(arrivals[index][0])
             await registry.serve_silo(connections[index])
 
@@ -137,7 +137,7 @@ def measure_welcome_times(options, arrivals, on_second_1=lambda ledger, connecti
 )
 def test_orchestrator_lets_one_replica_replay_first(tmp_path, arrivals, expected_times):
     options = create_options(tmp_path, "orchestrator")
-    assert measure_welcome_times(options, arrivals) == expected_times
+    assert measure_session_config_times(options, arrivals) == expected_times
 
 
 @pytest.mark.parametrize(
@@ -148,14 +148,16 @@ def test_orchestrator_lets_one_replica_replay_first(tmp_path, arrivals, expected
     ],
     ids=["commit", "disconnection"],
 )
-def test_standby_is_welcomed_at_a_commit_or_the_first_replicas_loss(tmp_path, end_delay):
+def test_standby_gets_its_session_config_at_a_commit_or_the_first_replicas_loss(
+    tmp_path, end_delay
+):
     options = create_options(tmp_path, "orchestrator")
-    assert measure_welcome_times(options, [(0, 0, 9), (0, 1, 9)], end_delay) == [0, 1]
+    assert measure_session_config_times(options, [(0, 0, 9), (0, 1, 9)], end_delay) == [0, 1]
 
 
 def test_helper_delays_no_replica(tmp_path):
     options = create_options(tmp_path, "helper")
-    assert measure_welcome_times(options, [(0, 0, 9), (0, 1, 9)]) == [0, 0]
+    assert measure_session_config_times(options, [(0, 0, 9), (0, 1, 9)]) == [0, 0]
 
 
 @pytest.mark.parametrize("opening_time", [0.05, 5])
@@ -167,7 +169,7 @@ def test_replay_starts_once_an_attempt_opens_or_after_a_timeout(tmp_path, openin
         ledger.list_checkpoints.return_value = []
         options, source = (
             create_options(tmp_path, "helper"),
-            ReleaseSource(ledger, b"", 1, True, mock.Mock()),
+            RecordDeliverySource(ledger, b"", 1, True, mock.Mock()),
         )
         registry, connection = SiloRegistry(options, source, Notifier()), create_replica(0)
         subscription = messages.Subscribe(messages.Applied(-1, 0, False), 0)

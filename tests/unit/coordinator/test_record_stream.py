@@ -6,7 +6,11 @@ from unittest import mock
 
 import pytest
 
-from duotrain.coordinator.silos.record_stream import MAX_LIVE_LAG_COUNT, ReleaseSource, SiloLink
+from duotrain.coordinator.silos.record_stream import (
+    MAX_LIVE_LAG_COUNT,
+    RecordDeliverySource,
+    SiloLink,
+)
 from duotrain.protocol import messages
 from duotrain.system.concurrency import run_first
 from support.ledger_pair import STORAGE_KEYS, run_with_pair
@@ -15,7 +19,7 @@ from support.node_harness import RecordingConnection, wait_until
 
 def create_source(ledger, workers_send_sums=True):
     metrics = mock.Mock(read_metrics=mock.AsyncMock(return_value=b""))
-    return ReleaseSource(ledger, STORAGE_KEYS[0], 0, workers_send_sums, metrics)
+    return RecordDeliverySource(ledger, STORAGE_KEYS[0], 0, workers_send_sums, metrics)
 
 
 @contextlib.asynccontextmanager

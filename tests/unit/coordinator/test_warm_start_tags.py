@@ -8,7 +8,7 @@ import msgspec
 import pytest
 
 from duotrain.coordinator.metrics_store import MetricsStore
-from duotrain.coordinator.silos.record_stream import ReleaseSource, SiloLink
+from duotrain.coordinator.silos.record_stream import RecordDeliverySource, SiloLink
 from duotrain.coordinator.silos.silo_registry import SiloRegistry
 from duotrain.errors import HaltError
 from duotrain.protocol import messages
@@ -27,7 +27,7 @@ def test_different_tag_after_the_setup_halts_before_any_record_is_sent(tmp_path)
         ledger.list_checkpoints.return_value = []
         ledger.is_other_run.return_value = False
         registry = SiloRegistry(
-            options, ReleaseSource(ledger, b"", 1, True, MetricsStore(tmp_path)), Notifier()
+            options, RecordDeliverySource(ledger, b"", 1, True, MetricsStore(tmp_path)), Notifier()
         )
         registry.allow_feeds()
         ledger.record_count = 1

@@ -1,4 +1,4 @@
-"""A silo restores every Announce and Release exactly, from bytes that omit the per-silo lists."""
+"""A silo restores every Announce and RecordDelivery from bytes that omit the per-silo lists."""
 
 import msgspec
 import numpy as np
@@ -11,7 +11,7 @@ from duotrain.data.batching.deferral import plan_step
 from duotrain.data.synthetic.generator import divide_rows
 from duotrain.protocol.data_messages import Message
 from duotrain.protocol.failures import ProtocolViolation
-from duotrain.protocol.messages import Announce, Attempt, CompactPlan, Release
+from duotrain.protocol.messages import Announce, Attempt, CompactPlan, RecordDelivery
 from duotrain.protocol.plan_compression import PlanCompressor, PlanDeriver, PlanExpander
 from duotrain.training.placement.run_layout import RunLayout
 from support.data_fixtures import create_job
@@ -51,7 +51,7 @@ def create_messages(layout, step, debts, late_silos):
         bytes(32), step, "step", step, bytes(40), bytes(32), {"released": bytes(32)}, (b"", b""),
         tuple(counts), tuple(layout.get_next_debts(step, debts, counts)),
     )  # fmt: skip
-    return Announce(attempt, bytes(16), bytes(16)), Release(record, bytes(32), False)
+    return Announce(attempt, bytes(16), bytes(16)), RecordDelivery(record, bytes(32), False)
 
 
 def list_steps(layout, first_step=1):
@@ -113,7 +113,7 @@ def test_a_catch_up_computes_no_batch_at_the_coordinator(monkeypatch):
     assert isinstance(link.compressor.compress_message(new_steps[-1][1]), CompactPlan)
 
 
-@pytest.mark.parametrize("message_index", range(2), ids=["Announce", "Release"])
+@pytest.mark.parametrize("message_index", range(2), ids=["Announce", "RecordDelivery"])
 def test_an_altered_message_arrives_unchanged(message_index):
     """So the tampering tests, which alter complete messages, reach the silo's own checks."""
     layout = create_layout(14)

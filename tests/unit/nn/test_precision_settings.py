@@ -113,9 +113,9 @@ def test_small_eps_on_shares_equals_the_reference(tmp_path):
 def test_gradient_norm_check_of_a_small_eps_covers_the_optimizers_bound():
     options = {"loss": {"type": "mse"}, "optimizer": {"type": "adam", "eps": 1e-12}}
     server = create_central_model(create_job(32, list_layers(32, 1), **options)).server
-    (guard,) = server.sum_guards
-    assert "raise eps, set max_grad_norm" in guard.message
+    (range_check,) = server.sum_checks
+    assert "raise eps, set max_grad_norm" in range_check.message
     for factor in 0.99, 1.01:
         gradient_sum = np.array([[round(factor * server.plan.gradient_bound)]])
         (term,) = run_immediately(server.measure_gradient_sum(PlainEngine(), gradient_sum))
-        assert (term > guard.limit) == (factor > 1)
+        assert (term > range_check.limit) == (factor > 1)

@@ -122,18 +122,18 @@ class UnboundedEngine(PlainEngine):
         await super().reveal(self.check_range("reveal", value, 2 ** (self._ring_bits - 1) - 1))
 
 
-class VerdictPort:
+class CheckResultPort:
     """The `ParameterPort` of `check_ranges`."""
 
     def __init__(self, sums):
-        self.verdict = None
+        self.check_result = None
         self._sums = sums
 
     async def get_sum(self, name, size):
         return self._sums[name]
 
     def store(self, name, value):
-        self.verdict = value
+        self.check_result = value
 
 
 async def sum_weight_squares(model, engine, weights):
@@ -162,7 +162,7 @@ class Batch(NamedTuple):
     gradient_direction: np.ndarray
     copy_count: int
 
-    def run_guards(self, weight_norm, gradient_norm, violations=None):
+    def run_range_checks(self, weight_norm, gradient_norm, violations=None):
         """Return whether all checks pass. Without a list of violations, use 64-bit words."""
         model, server = self.model, self.model.server
         is_unbounded = violations is not None
@@ -186,21 +186,21 @@ class Batch(NamedTuple):
         if not (parts := row_port.list_parts()):
             return True
         sums, row_values = np.split(np.concatenate(parts) * self.copy_count, [len(weights)])
-        guard_sums = {Sum.ROW_CHECKS: row_values}
-        if model.get_sum_guards("step"):
+        check_sums = {Sum.ROW_CHECKS: row_values}
+        if model.get_sum_checks("step"):
             program = server.measure_gradient_sum(engine, sums.reshape((1, -1)))
-            guard_sums[Sum.GRADIENT_SQUARES] = run_immediately(program)
+            check_sums[Sum.GRADIENT_SQUARES] = run_immediately(program)
         if is_unbounded:
             if model.fused is not None:
                 sums = run_immediately(model.fused.expand_terms(engine, weights, sums))
             engine.check_range("gradient sum", sums, GRADIENT_SUM_LIMIT)
             engine.check_range("optimizer bound", sums, int(server.plan.gradient_bound))
-            for name, values in guard_sums.items():
-                guard_sums[name] = engine.check_range("guard sum", values)
-        guard_sums[Sum.WEIGHT_SQUARES] = run_immediately(sum_weight_squares(model, engine, weights))
-        port = VerdictPort(guard_sums)
+            for name, values in check_sums.items():
+                check_sums[name] = engine.check_range("range_check sum", values)
+        check_sums[Sum.WEIGHT_SQUARES] = run_immediately(sum_weight_squares(model, engine, weights))
+        port = CheckResultPort(check_sums)
         run_immediately(check_ranges(TaskContext(model, "step", 1, 0), engine, port))
-        return not port.verdict.any()
+        return not port.check_result.any()
 
 
 def find_boundary(is_accepted, rejected):
@@ -260,8 +260,12 @@ def find_undetected_violations(shape_index, seed, **job_options):
             gradient_direction / np.linalg.norm(gradient_direction),
             copy_count,
         )
-        weight_norms = find_boundary(functools.partial(batch.run_guards, gradient_norm=0), 2**21)
-        gradient_norms = find_boundary(functools.partial(batch.run_guards, weight_norms[0]), 2**48)
+        weight_norms = find_boundary(
+            functools.partial(batch.run_range_checks, gradient_norm=0), 2**21
+        )
+        gradient_norms = find_boundary(
+            functools.partial(batch.run_range_checks, weight_norms[0]), 2**48
+        )
         largest_norms = (
             largest_weight / abs(batch.weight_direction).max(initial=2**-20),
             server.plan.row_gradient_limit - server.plan.output_width**0.5,
@@ -277,7 +281,7 @@ def find_undetected_violations(shape_index, seed, **job_options):
             largest_norms,
         ):
             violations = []
-            has_passed = batch.run_guards(*norms, violations)
+            has_passed = batch.run_range_checks(*norms, violations)
             assert has_passed or violations or norms != boundary_norms
             if has_passed:
                 undetected.update(violations)
@@ -286,19 +290,19 @@ def find_undetected_violations(shape_index, seed, **job_options):
 
 @pytest.mark.parametrize("seed", range(3))
 @pytest.mark.parametrize("shape_index", range(len(SHAPES)))
-def test_a_value_outside_its_range_fails_a_guard(shape_index, seed):
+def test_a_value_outside_its_range_fails_a_range_check(shape_index, seed):
     assert not find_undetected_violations(shape_index, seed)
 
 
 @pytest.mark.parametrize("batch_size", [7, 4096, 16384, 65536])
 @pytest.mark.parametrize("shape_index", range(1, len(SHAPES)))
-def test_a_value_outside_its_range_fails_a_guard_with_headroom(shape_index, batch_size):
+def test_a_value_outside_its_range_fails_a_range_check_with_headroom(shape_index, batch_size):
     assert not find_undetected_violations(shape_index, 0, batch_size=batch_size, **HEADROOM_OPTIONS)
 
 
 @pytest.mark.parametrize("batch_size", [16385, 65536])
 @pytest.mark.parametrize("shape_index", [5, 6])
-def test_a_value_outside_its_range_fails_a_guard_with_a_term_shift(shape_index, batch_size):
+def test_a_value_outside_its_range_fails_a_range_check_with_a_term_shift(shape_index, batch_size):
     assert create_model(*SHAPES[shape_index], batch_size=batch_size).fused.term_shift
     assert not find_undetected_violations(shape_index, 0, batch_size=batch_size)
 
@@ -306,7 +310,7 @@ def test_a_value_outside_its_range_fails_a_guard_with_a_term_shift(shape_index, 
 @pytest.mark.parametrize("batch_size", [256, 65536])
 @pytest.mark.parametrize("has_headroom", [False, True])
 @pytest.mark.parametrize("shape_index", range(5, 13))
-def test_a_value_outside_its_range_fails_a_guard_with_a_large_gradient_scale(
+def test_a_value_outside_its_range_fails_a_range_check_with_a_large_gradient_scale(
     shape_index, has_headroom, batch_size
 ):
     options = {"batch_size": batch_size, **(HEADROOM_OPTIONS if has_headroom else {})}
@@ -322,8 +326,8 @@ def test_the_sum_of_the_largest_row_norms_fits_the_ring(batch_size):
     assert largest_sum < 2 ** (model.get_ring("step").bit_count - 1)
 
 
-def test_search_detects_a_missing_guard_on_the_gradient_sum(monkeypatch):
-    monkeypatch.setattr(SplitModel, "get_sum_guards", lambda _model, _kind: [])
+def test_search_detects_a_missing_range_check_on_the_gradient_sum(monkeypatch):
+    monkeypatch.setattr(SplitModel, "get_sum_checks", lambda _model, _kind: [])
     shape_index = SHAPES.index((32, list_layers(32, 32, 1)))
     assert "optimizer bound" in find_undetected_violations(shape_index, 0, **HEADROOM_OPTIONS)
 
@@ -386,7 +390,7 @@ def test_search_detects_a_planted_bug(monkeypatch, expected_violation):
 
 
 @pytest.mark.parametrize("weight", [0, 2**20, 2**20 + 1, 2**31, 2**32, -(2**33), 2**40])
-def test_weight_guards_on_shares_detect_squares_that_wrap(weight):
+def test_weight_range_checks_on_shares_detect_squares_that_wrap(weight):
     job = create_job(
         8, list_layers(4, 4, 1), batch_size=1, precision={"gradient_scale": 64}, optimizer=SGD
     )
@@ -403,7 +407,7 @@ def test_weight_guards_on_shares_detect_squares_that_wrap(weight):
 @pytest.mark.parametrize("shape", SHAPES[1:], ids=range(1, len(SHAPES)))
 @pytest.mark.parametrize("optimizer", [SGD, ADAM], ids=["sgd", "adam"])
 @pytest.mark.parametrize("batch_size", [1, 4096])
-def test_weight_guards_enforce_exactly_the_documented_limit(shape, optimizer, batch_size):
+def test_weight_range_checks_enforce_exactly_the_documented_limit(shape, optimizer, batch_size):
     model = create_model(*shape, optimizer=optimizer, batch_size=batch_size)
     server, generator = model.server, np.random.default_rng(0)
     for pattern in WEIGHT_PATTERNS:

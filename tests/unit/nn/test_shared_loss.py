@@ -150,7 +150,7 @@ def test_row_beyond_the_gradient_limit_is_refused(loss_name):
             compute_gradient(model, rows, outputs, unit, dither)
         return
     assert compute_gradient(model, rows, outputs, unit, dither)[1][0] == 2
-    check = model.get_row_guards("step")[len(model.server.forward_guards)]
+    check = model.get_row_checks("step")[len(model.server.forward_checks)]
     assert check.limit == 0
     assert "a row's loss gradient exceeds" in check.message
 
@@ -192,7 +192,7 @@ def test_pass_on_shares_equals_the_reference(loss_name, plan_name):
         if model.fused is not None:
             terms = actual[: len(weights)]
             terms[:] = run_immediately(model.fused.expand_terms(PlainEngine(), weights, terms))
-        expected, checks = np.concatenate(list(sums.values())), model.get_row_guards(kind)
+        expected, checks = np.concatenate(list(sums.values())), model.get_row_checks(kind)
         is_defined = np.ones(len(expected), bool)
         if (has_failed := sums[Sum.ROW_CHECKS] > [check.limit for check in checks]).any():
             assert weight_fraction > 0.9  # Only the checks up to the first failure are defined.

@@ -55,5 +55,5 @@ def test_warm_start_from_the_last_completed_step_names_the_limit_before_training
 
 @pytest.mark.parametrize(("widths", "limit"), [((128, 1), 512), ((128, 64, 1), 128)])
 def test_advised_weight_limit_leaves_the_hidden_activations_their_range(widths, limit):
-    guard = create_model(512, list_layers(*widths)).server.weight_guards[0]
-    assert f"set precision.weight_limit = {limit} " in guard.message
+    range_check = create_model(512, list_layers(*widths)).server.weight_range_checks[0]
+    assert f"set precision.weight_limit = {limit} " in range_check.message

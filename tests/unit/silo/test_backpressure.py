@@ -131,12 +131,12 @@ def test_worker_task_waits_while_a_send_queue_is_full(receiver):
     async def receive_words():
         connections = {name: StalledConnection() for name in ("peer", "owner", "coordinator")}
         connections[receiver].queued_bytes = MAX_QUEUED_BYTES // 2
-        work, task = mock.MagicMock(mailbox=Mailbox()), TaskId(0, None, 0)
-        work.get_peer().connection = connections["peer"]
-        work.links.coordinator.connection = connections["coordinator"]
-        link = TaskLink(work, task, (0, 0), connections["owner"])
+        task_plan, task = mock.MagicMock(mailbox=Mailbox()), TaskId(0, None, 0)
+        task_plan.get_peer().connection = connections["peer"]
+        task_plan.links.coordinator.connection = connections["coordinator"]
+        link = TaskLink(task_plan, task, (0, 0), connections["owner"])
         for key in "peer", 0:
-            work.mailbox.put((task, key), key)
+            task_plan.mailbox.put((task, key), key)
         receipts = [*map(asyncio.create_task, (link.receive_from_peer(), link.receive_material(0)))]
         await asyncio.sleep(1)
         assert not any(receipt.done() for receipt in receipts)

@@ -71,7 +71,7 @@ class SparseChain(FakeChain):
         return rotation.get_start_index()
 
     def replay_records(self, follower, start_index=None, stop_index=None):
-        """Like `ReleaseReader`, omit the payload of a checkpoint that the silo can verify."""
+        """Like `RecordDeliveryReader`, omit a checkpoint payload that the silo can verify."""
         start_index = follower.index + 1 if start_index is None else start_index
         for record, releases, masked in self.entries[start_index:stop_index]:
             is_known = record.index == follower.get_complete_index() + 1

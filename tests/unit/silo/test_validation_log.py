@@ -13,7 +13,7 @@ import tomli_w
 from duotrain.config.job_file import parse_job
 from duotrain.config.run_table import RunTable
 from duotrain.coordinator.metrics_store import MetricsStore
-from duotrain.coordinator.silos.record_stream import ReleaseSource, SiloLink
+from duotrain.coordinator.silos.record_stream import RecordDeliverySource, SiloLink
 from duotrain.nn.metrics.summary import get_summary_size
 from duotrain.protocol import messages
 from duotrain.silo.state_files.validation_log import ValidationLog
@@ -93,7 +93,7 @@ def test_entry_is_written_once_the_disk_has_space(chain, monkeypatch):
 async def test_replay_omits_the_logged_validations(pair, logged_count, expected_indexes):
     records = await pair.commit_kinds(*["step", "validation"] * 3, "step", "checkpoint")
     metrics = MetricsStore(pair.directories[0])
-    source = ReleaseSource(pair.ledgers[0], STORAGE_KEYS[0], 0, True, metrics)
+    source = RecordDeliverySource(pair.ledgers[0], STORAGE_KEYS[0], 0, True, metrics)
     link = SiloLink(RecordingConnection(), 0, source)
     applied = messages.Applied(-1, 0, False)
     subscription = messages.Subscribe(applied, 8, 0, logged_count, records[3].attempt)

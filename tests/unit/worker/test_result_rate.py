@@ -17,7 +17,7 @@ SO_MAX_PACING_RATE = 47
 @run_on_network
 async def test_results_are_paced_until_the_sum_follows(network):
     _, connection = await network.create_pair()
-    work = SimpleNamespace(
+    task_plan = SimpleNamespace(
         attempt=SimpleNamespace(id=bytes(16)),
         mailbox=None,
         get_outbox=lambda pair: None,
@@ -29,7 +29,7 @@ async def test_results_are_paced_until_the_sum_follows(network):
         return struct.unpack("I", option)[0]
 
     def send_result(rate):
-        link = TaskLink(work, TaskId(0, 0, 0), (0, 0), connection)
+        link = TaskLink(task_plan, TaskId(0, 0, 0), (0, 0), connection)
         link.result_rate = rate
         link.send_to_owner(np.zeros(1, np.int64))
         return get_pacing_rate()

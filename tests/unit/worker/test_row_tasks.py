@@ -13,7 +13,7 @@ from duotrain.ring.prg import Seed
 from duotrain.runtime.mailbox import Mailbox
 from duotrain.training.model import SplitModel
 from duotrain.worker.row_tasks import RowTasks
-from duotrain.worker.work import Work, WorkerContext
+from duotrain.worker.task_plan import WorkerContext, WorkerTaskPlan
 from support.scale_harness import create_job, list_layers
 
 ATTEMPT = Attempt(bytes(32), "step", 1, 1, [b""], [0], [4], [], [])
@@ -30,7 +30,9 @@ def test_shards_join_to_the_row_weights(groups, row_index):
 
     async def load_weights():
         mailbox, assignment = Mailbox(), Assignment(ATTEMPT, [100], SEED.key, bytes(32))
-        tasks = RowTasks(Work(WorkerContext(model, 0, 0, None), assignment, mailbox), None)
+        tasks = RowTasks(
+            WorkerTaskPlan(WorkerContext(model, 0, 0, None), assignment, mailbox), None
+        )
         run = asyncio.create_task(tasks.run())
         weights = asyncio.create_task(tasks.load_weights(row_index))
         for group in groups:

@@ -164,7 +164,7 @@ class Store:
     def replace_chain(self, confirmed_entries: Iterable[Entry]) -> None:
         """Repair `damage` by writing all the confirmed entries to a new database."""
         entries = chain(confirmed_entries, filter(None, [self._pending]))
-        with self._guard_write():
+        with self._translate_write_errors():
             self._set_chain(
                 self._disk.database.replace_chain(entries, self.confirmed_count, self.prune_index)
             )
@@ -220,7 +220,7 @@ class Store:
         retained = self.retained.add_entries(linked_entries, prune_index)
         if retained.head is not None:
             self.check_ownership(retained.head)
-        with self._guard_write():
+        with self._translate_write_errors():
             self._disk.database.write_records(
                 self.confirmed_count, entries, is_confirmed, retained.prune_index
             )
@@ -232,7 +232,7 @@ class Store:
     def write_partial_chain(self, spool: RecordSpool, prune_index: int) -> None:
         """Atomically store a confirmed chain that begins with an excerpt, in an empty store."""
         retained = self.retained.add_entries(spool, prune_index)
-        with self._guard_write():
+        with self._translate_write_errors():
             self._disk.database.write_partial_chain(spool, prune_index, spool.uncopied_indexes)
         self.uncopied_indexes = spool.uncopied_indexes
         self.retained, self._pending = retained, None
@@ -240,7 +240,7 @@ class Store:
 
     def write_backfill(self, entries: Sequence[Entry]) -> None:
         """Store entries that have passed `check_backfill`, and whose payloads are durable."""
-        with self._guard_write():
+        with self._translate_write_errors():
             self.uncopied_indexes = self._disk.database.write_backfill(entries, self.prune_index)
 
     def confirm_pending(self, is_first: bool = False) -> None:
@@ -251,7 +251,7 @@ class Store:
         if self._pending is None:
             return
         entry = self._pending._replace(committed_at=time.time())
-        with nullcontext() if is_first else suppress(DiskFullError), self._guard_write():
+        with nullcontext() if is_first else suppress(DiskFullError), self._translate_write_errors():
             self._disk.database.mark_confirmed(entry.header.index, entry.committed_at)
         self.retained = self.retained.add_entries([entry], self.prune_index)
         self._pending = None
@@ -261,7 +261,7 @@ class Store:
         if checkpoint_index > self.prune_index:
             old_digests = self.retained.get_validation_digests(checkpoint_index)
             fingerprint = self.payloads.compute_file_fingerprint(old_digests)
-            with self._guard_write():
+            with self._translate_write_errors():
                 self._disk.database.write_prune_index(checkpoint_index, fingerprint)
             self.retained = self.retained.add_entries([], checkpoint_index)
             self._update_retention()
@@ -272,7 +272,7 @@ class Store:
         self._is_synchronized = False
         self._update_retention()
         if not self._disk.database.is_open:  # A full disk has interrupted `replace_chain`.
-            with self._guard_write():
+            with self._translate_write_errors():
                 self._disk.database.load_chain()
         self._forget_removed_payloads()
         if self.needs_full_check:
@@ -324,7 +324,7 @@ class Store:
         return SessionError(f"The chain must be repaired from the other server: {self.damage}.")
 
     @contextmanager
-    def _guard_write(self) -> Iterator[None]:
+    def _translate_write_errors(self) -> Iterator[None]:
         try:
             with self.payloads.free_space_if_full():
                 yield

@@ -19,8 +19,8 @@ from duotrain.commit.errors import (
 )
 from duotrain.commit.persistence.spool import decode_entries, encode_entries, pad_to_words
 from duotrain.commit.persistence.store import Store
+from duotrain.commit.replication.commit_io import CommitIO, Delivery
 from duotrain.commit.replication.excerpt import check_backfill
-from duotrain.commit.replication.host import Delivery, Host
 from duotrain.commit.replication.messages import (
     BackfillPayload,
     BackfillPayloadRequest,
@@ -41,8 +41,8 @@ Reply = TypeVar("Reply", BackfillRecords, BackfillPayload)
 class Backfill:
     """Both sides of the copy in one session. `on_progress` is called after each stored batch."""
 
-    def __init__(self, host: Host, store: Store, on_progress: Callable[[], None]) -> None:
-        self._host = host
+    def __init__(self, io: CommitIO, store: Store, on_progress: Callable[[], None]) -> None:
+        self._io = io
         self._store = store
         self._on_progress = on_progress
         self._requests: asyncio.Queue[Delivery] = asyncio.Queue(MAX_REQUEST_COUNT)
@@ -59,16 +59,16 @@ class Backfill:
         return True
 
     async def serve_requests(self) -> NoReturn:
-        host, store = self._host, self._store
+        io, store = self._io, self._store
         while True:
             match (await self._requests.get()).message:
                 case BackfillRecordsRequest(stop_index):
-                    encoded = await host.call_store(self._encode_batch, _get_batch(stop_index))
-                    host.send_message(BackfillRecords(len(encoded)), pad_to_words(encoded))
+                    encoded = await io.call_store(self._encode_batch, _get_batch(stop_index))
+                    io.send_message(BackfillRecords(len(encoded)), pad_to_words(encoded))
                 case BackfillPayloadRequest(digest):
-                    payload = await host.call_store(store.payloads.read_payload, digest)
+                    payload = await io.call_store(store.payloads.read_payload, digest)
                     arrays = () if payload is None else (payload,)
-                    host.send_message(BackfillPayload(payload is not None), *arrays)
+                    io.send_message(BackfillPayload(payload is not None), *arrays)
 
     async def copy_records(self) -> None:
         """Return once this server has every record."""
@@ -80,32 +80,32 @@ class Backfill:
                 if self._store.uncopied_indexes:
                     await asyncio.sleep(BATCH_INTERVAL_SECONDS)
             if record_count:
-                self._host.report_recovery("finish_backfill", f"copied {record_count} old records")
+                self._io.report_recovery("finish_backfill", f"copied {record_count} old records")
 
     async def _copy_batch(self, batch: range) -> None:
         await self._copy_payloads(batch)
-        self._host.send_message(BackfillRecordsRequest(batch.stop))
+        self._io.send_message(BackfillRecordsRequest(batch.stop))
         reply, words = await self._receive_reply(BackfillRecords)
-        await self._host.call_store(self._store_batch, batch, words.tobytes()[: reply.size_bytes])
+        await self._io.call_store(self._store_batch, batch, words.tobytes()[: reply.size_bytes])
 
     async def _copy_payloads(self, batch: range) -> None:
-        host, store = self._host, self._store
+        io, store = self._io, self._store
         validations = store.retained.validations
         indexes = {
             validations[index].header.payload_digests["released"]: index
             for index in batch
             if index in validations
         }
-        digests = await host.call_store(store.payloads.find_missing_digests, indexes)
+        digests = await io.call_store(store.payloads.find_missing_digests, indexes)
         for offset in range(0, len(digests), MAX_REQUEST_COUNT):
             window = digests[offset : offset + MAX_REQUEST_COUNT]
             for digest in window:
-                host.send_message(BackfillPayloadRequest(digest))
+                io.send_message(BackfillPayloadRequest(digest))
             for digest in window:
                 reply, payload = await self._receive_reply(BackfillPayload)
                 if not reply.is_available:
                     raise create_lost_payload_error(digest, indexes[digest])
-                await host.call_store(store.payloads.import_payload, digest, payload)
+                await io.call_store(store.payloads.import_payload, digest, payload)
 
     async def _receive_reply(self, expected_type: type[Reply]) -> tuple[Reply, Words]:
         return (await self._replies.get()).unpack_as(expected_type)

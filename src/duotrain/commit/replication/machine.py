@@ -1,4 +1,4 @@
-"""The commit protocol of both servers for one session. All effects go through a `Host`.
+"""The commit protocol of both servers for one session. All effects go through a `CommitIO`.
 
     orchestrator                          helper
     stage payloads                        stage payloads
@@ -15,8 +15,13 @@ from typing import NoReturn
 from duotrain.commit.chain import Entry
 from duotrain.commit.errors import SessionError
 from duotrain.commit.persistence.store import Store
+from duotrain.commit.replication.commit_io import (
+    CommitIO,
+    Delivery,
+    Proposal,
+    SynchronizationRequest,
+)
 from duotrain.commit.replication.copier import Mirror
-from duotrain.commit.replication.host import Delivery, Host, Proposal, SynchronizationRequest
 from duotrain.commit.replication.messages import ChainAcknowledgement, ChainCommit, ChainSummary
 from duotrain.commit.replication.synchronization import Synchronization, create_summary
 from duotrain.errors import HaltError
@@ -33,10 +38,10 @@ class CommitMachine:
     """
 
     def __init__(
-        self, host: Host, store: Store, is_orchestrator: bool, mirror: Mirror | None = None
+        self, io: CommitIO, store: Store, is_orchestrator: bool, mirror: Mirror | None = None
     ) -> None:
         self._mirror = mirror
-        self._host = host
+        self._io = io
         self._store = store
         self._is_orchestrator = is_orchestrator
         self.is_synchronized = self.has_backfill = False
@@ -75,16 +80,16 @@ class CommitMachine:
             case ChainAcknowledgement(record_hash) if self._is_awaiting(record_hash):
                 if self._mirror is not None:
                     await self._mirror.replicate_entry(self._store.get_pending())
-                await self._host.call_store(self._store.confirm_pending)
+                await self._io.call_store(self._store.confirm_pending)
                 self._decision = None
             case message:
                 raise SessionError(f"The peer sent an unexpected {type(message).__name__}.")
 
     async def _decide_commit(self, proposal: Proposal) -> None:
         self._proposal = None
-        await self._host.call_store(self._store.append_record, proposal.encoded, False)
+        await self._io.call_store(self._store.append_record, proposal.encoded, False)
         self._decision = ChainCommit(proposal.attempt, proposal.record_hash)
-        self._host.send_message(self._decision)
+        self._io.send_message(self._decision)
 
     async def _follow_commit(self, proposal: Proposal, decision: ChainCommit) -> None:
         self._proposal = self._decision = None
@@ -94,12 +99,12 @@ class CommitMachine:
                 "check that both run the same release on working hardware."
             )
         if self._mirror is None:
-            await self._host.call_store(self._store.append_record, proposal.encoded, True)
+            await self._io.call_store(self._store.append_record, proposal.encoded, True)
         else:
-            await self._host.call_store(self._store.append_record, proposal.encoded, False)
+            await self._io.call_store(self._store.append_record, proposal.encoded, False)
             await self._mirror.replicate_entry(self._store.get_pending())
-            await self._host.call_store(self._store.confirm_pending, True)
-        self._host.send_message(ChainAcknowledgement(proposal.record_hash))
+            await self._io.call_store(self._store.confirm_pending, True)
+        self._io.send_message(ChainAcknowledgement(proposal.record_hash))
 
     def _is_awaiting(self, record_hash: bytes) -> bool:
         decision = self._decision
@@ -109,8 +114,8 @@ class CommitMachine:
 
     async def _synchronize_chains(self, peer: ChainSummary | None) -> None:
         """Exchange summaries, of which the helper has already received `peer`, and merge."""
-        own = await create_summary(self._host, self._store, peer)
-        self._host.send_message(own)
+        own = await create_summary(self._io, self._store, peer)
+        self._io.send_message(own)
         while peer is None:
             match (await self._receive_delivery()).message:
                 case ChainSummary() as summary:
@@ -120,7 +125,7 @@ class CommitMachine:
                 case message:
                     raise SessionError(f"The peer sent an unexpected {type(message).__name__}.")
         synchronization = Synchronization(
-            self._host, self._store, self._receive_delivery, self._is_orchestrator, self._mirror
+            self._io, self._store, self._receive_delivery, self._is_orchestrator, self._mirror
         )
         await synchronization.merge_chains(own, peer)
         self.has_backfill = synchronization.has_backfill
@@ -136,7 +141,7 @@ class CommitMachine:
 
     async def _receive_event(self) -> Delivery | None:
         """Return the next event if it is a message. Remember a local event and return None."""
-        event = await self._host.receive_event()
+        event = await self._io.receive_event()
         if isinstance(event, Proposal):
             self._proposal = event
         elif isinstance(event, SynchronizationRequest):

@@ -10,14 +10,14 @@ from duotrain.commit.errors import SessionError
 from duotrain.commit.persistence.payload_store import RecoveryCallback
 from duotrain.commit.persistence.store import Store
 from duotrain.commit.replication.backfill import Backfill
-from duotrain.commit.replication.copier import Mirror
-from duotrain.commit.replication.host import (
+from duotrain.commit.replication.commit_io import (
     Delivery,
     Event,
     Parameters,
     Result,
     SynchronizationRequest,
 )
+from duotrain.commit.replication.copier import Mirror
 from duotrain.commit.replication.machine import CommitMachine
 from duotrain.commit.replication.messages import (
     BackfillMessage,

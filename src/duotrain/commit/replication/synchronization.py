@@ -33,9 +33,9 @@ from duotrain.commit.persistence.spool import (
     pad_to_words,
 )
 from duotrain.commit.persistence.store import Store
+from duotrain.commit.replication.commit_io import CommitIO, Delivery
 from duotrain.commit.replication.copier import Mirror
 from duotrain.commit.replication.excerpt import check_excerpt, select_excerpt
-from duotrain.commit.replication.host import Delivery, Host
 from duotrain.commit.replication.messages import (
     ChainPayload,
     ChainPayloadRequest,
@@ -54,13 +54,13 @@ PAYLOAD_WINDOW_COUNT = 16
 Message = TypeVar("Message")
 
 
-async def create_summary(host: Host, store: Store, peer: ChainSummary | None) -> ChainSummary:
+async def create_summary(io: CommitIO, store: Store, peer: ChainSummary | None) -> ChainSummary:
     """Begin a synchronization, after every store call of earlier sessions has finished."""
-    await host.call_store(store.begin_synchronization)
+    await io.call_store(store.begin_synchronization)
     pending = store.get_pending()
     if pending is not None:
         digests = pending.header.payload_digests.values()
-        if await host.call_store(store.find_missing_digests, digests):
+        if await io.call_store(store.find_missing_digests, digests):
             pending = None
     return ChainSummary(
         confirmed_count=store.confirmed_count,
@@ -78,7 +78,7 @@ class Synchronization:
 
     def __init__(
         self,
-        host: Host,
+        io: CommitIO,
         store: Store,
         receive_delivery: Callable[[], Awaitable[Delivery]],
         is_orchestrator: bool,
@@ -86,14 +86,14 @@ class Synchronization:
     ) -> None:
         self._mirror = mirror
         self._is_orchestrator = is_orchestrator
-        self._host = host
+        self._io = io
         self._store = store
         self._receive_delivery = receive_delivery
         self._peer_head_hash: bytes | None = None
         self.has_backfill = False
 
     async def merge_chains(self, own: ChainSummary, peer: ChainSummary) -> None:
-        host, store = self._host, self._store
+        io, store = self._io, self._store
         if own.refuses_pending or peer.refuses_pending:
             own, peer = (msgspec.structs.replace(item, pending_record=None) for item in (own, peer))
         if own.pending_record and peer.pending_record and _is_conflicting(own, peer):
@@ -108,18 +108,18 @@ class Synchronization:
         with closing(store.create_spool(store.get_head())) as spool:
             await self._copy_chain(own, peer, spool)
         if own.needs_whole_chain or peer.needs_whole_chain:
-            await host.finish_backfill()
+            await io.finish_backfill()
 
         head_hash, needs_backfill = get_head_hash(spool.head), bool(store.uncopied_indexes)
         self.has_backfill |= needs_backfill
-        host.send_message(ChainSynchronized(head_hash, needs_backfill))
+        io.send_message(ChainSynchronized(head_hash, needs_backfill))
         while self._peer_head_hash is None:
             if await self._serve_peer() is not None:
                 raise SessionError("The peer sent an unrequested message during synchronization.")
         if self._peer_head_hash != head_hash:
             raise SessionError("The peer synchronized to a different head record.")
         await self._replicate_chain()
-        await host.call_store(store.finish_synchronization)
+        await io.call_store(store.finish_synchronization)
 
     async def _replicate_chain(self) -> None:
         """Call only when the peer holds the pending record too."""
@@ -128,19 +128,19 @@ class Synchronization:
 
     async def _repair_chain(self, spool: RecordSpool) -> None:
         """The hash of the head, which is in memory, authenticates every record before it."""
-        host, store = self._host, self._store
+        io, store = self._io, self._store
         while (index := spool.next_index) < store.confirmed_count:
-            entries = await host.call_store(store.read_or_restore_entries, index)
+            entries = await io.call_store(store.read_or_restore_entries, index)
             if not entries:
                 _, entries = await self._fetch_entries(index)
                 del entries[store.confirmed_count - index :]
             try:
-                await host.call_store(spool.append_entries, entries)
+                await io.call_store(spool.append_entries, entries)
             except InvalidChainError as error:
                 raise _create_fork_error(index) from error
         if get_head_hash(spool.head) != get_head_hash(store.get_head()):
             raise _create_fork_error(index - 1)
-        await host.call_store(store.replace_chain, spool)
+        await io.call_store(store.replace_chain, spool)
 
     async def _check_prefix(self, own: ChainSummary, peer: ChainSummary) -> None:
         """On the server with the longer chain, halt if the peer confirmed a different record."""
@@ -148,16 +148,16 @@ class Synchronization:
         if uncopied_indexes and peer.confirmed_count < uncopied_indexes.stop:
             raise create_lost_record_error(uncopied_indexes[-1])
         if peer.confirmed_count - 1 in uncopied_indexes:
-            child = await self._host.call_store(self._store.get_entry, peer.confirmed_count)
+            child = await self._io.call_store(self._store.get_entry, peer.confirmed_count)
             if child.header.parent_hash != peer.head_hash:
                 raise _create_fork_error(peer.confirmed_count - 1)
         elif 0 < peer.confirmed_count <= own.confirmed_count:
-            entry = await self._host.call_store(self._store.get_entry, peer.confirmed_count - 1)
+            entry = await self._io.call_store(self._store.get_entry, peer.confirmed_count - 1)
             if entry.record_hash != peer.head_hash:
                 raise _create_fork_error(entry.header.index)
 
     async def _copy_chain(self, own: ChainSummary, peer: ChainSummary, spool: RecordSpool) -> None:
-        host, store = self._host, self._store
+        io, store = self._io, self._store
         try:
             await self._fetch_chain(own, peer, spool)
         except InvalidChainError as error:
@@ -170,7 +170,7 @@ class Synchronization:
                 )
         confirmed_count = max(own.confirmed_count, peer.confirmed_count)
         prune_index = max(own.prune_index, peer.prune_index)
-        retained = await host.call_store(store.retained.add_entries, spool, prune_index)
+        retained = await io.call_store(store.retained.add_entries, spool, prune_index)
         uncopied_indexes = spool.uncopied_indexes or store.uncopied_indexes
         required_entries = [
             entry
@@ -184,7 +184,7 @@ class Synchronization:
                 raise SessionError(f"The peer's prune_index {prune_index} is not a checkpoint.")
             # Only silos can verify a checkpoint, so a server keeps a complete replay of its own.
             own_digests = sorted(store.retained.get_digests() - retained.get_digests())
-            if prune_index <= own.confirmed_count and not await host.call_store(
+            if prune_index <= own.confirmed_count and not await io.call_store(
                 store.find_missing_digests, own_digests
             ):
                 prune_index = own.prune_index
@@ -194,18 +194,18 @@ class Synchronization:
         if spool.next_index <= confirmed_count or spool.entry_count > 1:
             # Only a server that has lost records copies several. It serves no silo meanwhile.
             if self._mirror is not None and spool.entry_count == 1:
-                await host.call_store(store.write_entries, spool, False, store.prune_index)
+                await io.call_store(store.write_entries, spool, False, store.prune_index)
                 await self._replicate_chain()
             await self._write_chain(spool, True, prune_index)
             await self._replicate_chain()
             return
-        await host.call_store(store.prune_payloads, prune_index)
+        await io.call_store(store.prune_payloads, prune_index)
         if head_record != own.pending_record:  # As in `append_record`, it is confirmed separately.
             await self._write_chain(spool, False, prune_index)
         # The sender of a pending record may confirm it only after the peer has stored it.
         if head_record == peer.pending_record:
             await self._replicate_chain()
-            await host.call_store(store.confirm_pending, True)
+            await io.call_store(store.confirm_pending, True)
 
     async def _fetch_chain(self, own: ChainSummary, peer: ChainSummary, spool: RecordSpool) -> None:
         def append_entries(excerpt: list[Entry], entries: list[Entry]) -> None:
@@ -218,18 +218,18 @@ class Synchronization:
         while (index := spool.next_index) < peer.confirmed_count:
             checkpoint_index = 0 if index or needs_whole_chain else peer.prune_index
             excerpt, entries = await self._fetch_entries(index, checkpoint_index)
-            await self._host.call_store(append_entries, excerpt, entries)
+            await self._io.call_store(append_entries, excerpt, entries)
         for summary in (own, peer):
             if summary.pending_record is not None:
                 pending = create_entry(summary.pending_record, summary.pending_committed_at)
                 if pending.header.index == spool.next_index:
-                    await self._host.call_store(spool.append_entries, [pending])
+                    await self._io.call_store(spool.append_entries, [pending])
 
     async def _fetch_entries(
         self, start_index: int, checkpoint_index: int = 0
     ) -> tuple[list[Entry], list[Entry]]:
         """Return the excerpt before `checkpoint_index`, if any, and at least one more entry."""
-        self._host.send_message(ChainRecordsRequest(start_index, checkpoint_index))
+        self._io.send_message(ChainRecordsRequest(start_index, checkpoint_index))
         message, payload = await self._receive_reply(ChainRecords)
         try:
             entries = decode_entries(payload.tobytes()[: message.size_bytes])
@@ -243,8 +243,8 @@ class Synchronization:
     async def _fetch_payloads(
         self, entries_by_digest: dict[bytes, Entry], confirmed_count: int
     ) -> None:
-        host, store = self._host, self._store
-        missing_digests = await host.call_store(store.find_missing_digests, entries_by_digest)
+        io, store = self._io, self._store
+        missing_digests = await io.call_store(store.find_missing_digests, entries_by_digest)
         # A checkpoint is the largest payload. Requested last, it would leave connections idle.
         missing_digests.sort(key=lambda item: entries_by_digest[item].header.kind != "checkpoint")
         unrequested_digests = iter(missing_digests)
@@ -253,7 +253,7 @@ class Synchronization:
             free_count = PAYLOAD_WINDOW_COUNT - len(requested_digests)
             for digest in islice(unrequested_digests, free_count):
                 requested_digests.add(digest)
-                host.send_message(ChainPayloadRequest(digest))
+                io.send_message(ChainPayloadRequest(digest))
             # Replies may arrive in any order, because they may use several connections.
             message, payload = await self._receive_reply(ChainPayload)
             if message.digest not in requested_digests:
@@ -265,25 +265,25 @@ class Synchronization:
                 raise SessionError(f"A payload of unconfirmed record {index} is corrupt.")
             if not message.is_available:
                 raise create_lost_payload_error(message.digest, index)
-            await host.call_store(store.payloads.import_payload, message.digest, payload)
+            await io.call_store(store.payloads.import_payload, message.digest, payload)
         if missing_digests:
-            host.report_recovery("copy_payloads", f"copied {len(missing_digests)} payloads")
+            io.report_recovery("copy_payloads", f"copied {len(missing_digests)} payloads")
 
     async def _write_chain(self, spool: RecordSpool, is_confirmed: bool, prune_index: int) -> None:
-        host, store = self._host, self._store
+        io, store = self._io, self._store
         pending = store.get_pending()
         if spool.uncopied_indexes:
-            await host.call_store(store.write_partial_chain, spool, prune_index)
+            await io.call_store(store.write_partial_chain, spool, prune_index)
             detail = f"copying {len(spool.uncopied_indexes)} old records in the background"
-            host.report_recovery("begin_backfill", detail)
+            io.report_recovery("begin_backfill", detail)
         elif spool.entry_count or pending is not None or prune_index > store.prune_index:
-            await host.call_store(store.write_entries, spool, is_confirmed, prune_index)
+            await io.call_store(store.write_entries, spool, is_confirmed, prune_index)
         if pending is not None and pending.record_hash != spool.first_hash:
-            host.report_recovery(
+            io.report_recovery(
                 "discard_pending", f"discarded unconfirmed record {pending.header.index}"
             )
         if spool.entry_count:
-            host.report_recovery("copy_records", f"copied {spool.entry_count} records")
+            io.report_recovery("copy_records", f"copied {spool.entry_count} records")
 
     async def _receive_reply(self, expected_type: type[Message]) -> tuple[Message, Words]:
         while (delivery := await self._serve_peer()) is None:
@@ -295,13 +295,13 @@ class Synchronization:
         delivery = await self._receive_delivery()
         match delivery.message:
             case ChainRecordsRequest() as request:
-                encoded, excerpt_count = await self._host.call_store(self._encode_records, request)
+                encoded, excerpt_count = await self._io.call_store(self._encode_records, request)
                 reply = ChainRecords(len(encoded), excerpt_count)
-                self._host.send_message(reply, pad_to_words(encoded))
+                self._io.send_message(reply, pad_to_words(encoded))
             case ChainPayloadRequest(digest):
-                payload = await self._host.call_store(self._store.payloads.read_payload, digest)
+                payload = await self._io.call_store(self._store.payloads.read_payload, digest)
                 arrays = () if payload is None else (payload,)
-                self._host.send_message(ChainPayload(digest, payload is not None), *arrays)
+                self._io.send_message(ChainPayload(digest, payload is not None), *arrays)
             case ChainSynchronized(head_hash, needs_backfill):
                 self._peer_head_hash = head_hash
                 self.has_backfill |= needs_backfill

@@ -36,7 +36,7 @@ MAX_EARLY_PROBE_LINK_COUNT = 64
 TAIL_FRACTION = 1 / 8
 """With more links, a step's last participants are probed once they are at most this fraction."""
 TAIL_TIMEOUT_STEPS = 0.2
-"""The others have finished by then, and a wrong verdict costs only a top-up."""
+"""The others have finished by then, and a wrong decision costs only a top-up."""
 TAIL_OVERDUE_STEPS = 2.5
 
 MAX_FIRST_PROBE_SECONDS = MIN_ATTEMPT_TIMEOUT_SECONDS / 3
@@ -238,7 +238,7 @@ class StragglerPolicy:
         _, links = self._choose_links(kind, position)
         return [self._silos.names[index] for index, link in links.items() if link is None]
 
-    async def wait_for_remedy(
+    async def wait_for_retry_reason(
         self, kind: Kind, position: ChainHead, plan: Plan, unfinished_links: Collection[SiloLink]
     ) -> str:
         """Watch an attempt from its start. Return the reason for a retry, once one would help.

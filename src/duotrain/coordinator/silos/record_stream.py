@@ -28,7 +28,7 @@ MAX_LIVE_LAG_COUNT = 4
 _EMPTY_DIGEST = compute_payload_digest(np.empty(0, np.int64))
 
 
-class ReleaseSource:
+class RecordDeliverySource:
     """Reads confirmed records for the silos, once for all that are at the same record."""
 
     def __init__(
@@ -51,7 +51,7 @@ class ReleaseSource:
         self._export_index = -1
         # One lock per index, so that a replay never delays the newest record.
         self._read_locks: WeakValueDictionary[int, asyncio.Lock] = WeakValueDictionary()
-        self.get_release = functools.lru_cache(2 * WINDOW_RECORD_COUNT)(self._create_release)
+        self.get_release = functools.lru_cache(2 * WINDOW_RECORD_COUNT)(self._create_delivery)
 
     async def read_half(self, record: Record, part_index: int = 0) -> Words:
         if record.payload_digests["released"] == _EMPTY_DIGEST:
@@ -76,7 +76,7 @@ class ReleaseSource:
             if is_full and index != self._export_index:
                 del self._payloads[index]
 
-    def _create_release(self, index: int) -> messages.Release:
+    def _create_delivery(self, index: int) -> messages.RecordDelivery:
         record = self.ledger.get_record(index)
         seed = find_release_seed(self._storage_key, record, self._server_index)
         if seed is None:
@@ -85,17 +85,21 @@ class ReleaseSource:
         if record.kind == "export":
             seal = msgspec.structs.replace(self._seal, attempt_id=record.attempt)
             fingerprint = seal.derive_seed(self._storage_key).get_fingerprint()
-        return messages.Release(record, seed.key, has_payload=False, seal_fingerprint=fingerprint)
+        return messages.RecordDelivery(
+            record, seed.key, has_payload=False, seal_fingerprint=fingerprint
+        )
 
 
 class SiloLink:
     """One replica of a silo."""
 
-    def __init__(self, connection: Connection, silo_index: int, source: ReleaseSource) -> None:
+    def __init__(
+        self, connection: Connection, silo_index: int, source: RecordDeliverySource
+    ) -> None:
         self.connection = connection
         self.silo_index = silo_index
         self.hello: messages.SiloHello = connection.hello
-        self.welcome_time: float | None = None
+        self.session_config_time: float | None = None
         self.has_evicted_link = False
         self.is_subscribed = False
         self.applied = messages.Applied(-1, 0, False)

@@ -8,7 +8,7 @@ from duotrain.commit.errors import SessionError
 from duotrain.commit.record import RosterEntry, bind_table_digest, compute_record_hash, is_in_roster
 from duotrain.compatibility.positional_split import resolve_split
 from duotrain.config.consortium import MAX_REPLICA_COUNT
-from duotrain.coordinator.silos.record_stream import ReleaseSource, SiloLink
+from duotrain.coordinator.silos.record_stream import RecordDeliverySource, SiloLink
 from duotrain.coordinator.silos.standby_delay import delay_standby
 from duotrain.coordinator.silos.warm_start_tags import WarmStartTags
 from duotrain.errors import ConfigError, HaltError
@@ -27,15 +27,17 @@ from duotrain.training.placement.run_layout import RunLayout
 
 MAX_FEED_DELAY_SECONDS = 0.2
 SUBSCRIPTION_TIMEOUT_SECONDS = 5.0
-"""At capacity, any replica may evict one that has not subscribed this long after its welcome."""
+"""At capacity, any replica may evict one that has not subscribed this long after SessionConfig."""
 
 
 class SiloRegistry:
     """Only an export commits before every required silo's head has been checked. The orchestrator
-    welcomes no silo before that, unless the run has reached its stop step. Until
+    configures no silo before that, unless the run has reached its stop step. Until
     `require_every_silo`, a silo that the newest step deferred is not required."""
 
-    def __init__(self, options: NodeOptions, source: ReleaseSource, changes: Notifier) -> None:
+    def __init__(
+        self, options: NodeOptions, source: RecordDeliverySource, changes: Notifier
+    ) -> None:
         self.names = names = [silo.name for silo in options.consortium.silos]
         self.layout: RunLayout
         self.rules: AttemptRules
@@ -54,11 +56,11 @@ class SiloRegistry:
         self._ledger = source.ledger
         self._changes = changes
         self._is_complete = asyncio.Event()
-        self._may_welcome = asyncio.Event()
+        self._may_send_session_config = asyncio.Event()
         self._has_verification = asyncio.Event()
         self._replaced_names: asyncio.Queue[str] = asyncio.Queue()
         self._warm_start_tags = WarmStartTags(names)
-        self._may_feed = self._allows_early_welcome = False
+        self._may_feed = self._allows_early_session_config = False
         self._table_sizes: list[int] = []
         self._largest_first: list[int] = []
         self._setup_roster: tuple[RosterEntry, ...] = ()
@@ -103,10 +105,10 @@ class SiloRegistry:
     def require_every_silo(self) -> None:
         self.optional_indexes.clear()
 
-    def allow_early_welcome(self) -> None:
+    def allow_early_session_config(self) -> None:
         """Serve the committed records to a silo without waiting for the others."""
-        self._allows_early_welcome = True
-        if self._setup_roster and self.hellos and not self._may_welcome.is_set():
+        self._allows_early_session_config = True
+        if self._setup_roster and self.hellos and not self._may_send_session_config.is_set():
             sizes = list(self._ledger.get_record(0).row_counts)
             held_out_counts = [entry.held_out_count for entry in self._setup_roster]
             self._create_layout(sizes, held_out_counts, next(iter(self.hellos.values())))
@@ -213,7 +215,9 @@ class SiloRegistry:
             return replica.hello.replica_index, replica.silo_index
 
         def is_evictable(other: SiloLink) -> bool:
-            has_expired = other.welcome_time is not None and other.welcome_time < expiry_time
+            has_expired = (
+                other.session_config_time is not None and other.session_config_time < expiry_time
+            )
             # An evicted replica can reconnect before its successor's Subscribe arrives.
             is_outranked = get_rank(link) < get_rank(other) and not other.has_evicted_link
             return not other.is_subscribed and (has_expired or is_outranked)
@@ -285,14 +289,14 @@ class SiloRegistry:
             file_counts = [hello.validation_row_count for hello in hellos]
             self.validation_counts = self.layout.count_validation_rows(file_counts)
             self._is_complete.set()
-        elif self._allows_early_welcome or self._has_required_hellos:
-            self.allow_early_welcome()
+        elif self._allows_early_session_config or self._has_required_hellos:
+            self.allow_early_session_config()
         self._changes.notify()
 
     def _create_layout(
         self, sizes: list[int], held_out_counts: list[int], hello: messages.SiloHello
     ) -> None:
-        if self._may_welcome.is_set():
+        if self._may_send_session_config.is_set():
             return
         self._table_sizes = sizes
         worker_count = len(self._options.consortium.helper.workers)
@@ -303,7 +307,7 @@ class SiloRegistry:
         self.rules = AttemptRules(self._model, self.layout)
         self._plan_deriver = PlanDeriver(self.layout)
         self._largest_first = sorted(range(len(sizes)), key=sizes.__getitem__, reverse=True)
-        self._may_welcome.set()
+        self._may_send_session_config.set()
 
     def _has_kind(self, index: int, kind: str) -> bool:
         """A silo takes the index from the orchestrator. Index 0 stands for no record."""
@@ -335,10 +339,10 @@ class SiloRegistry:
                 return
             self.on_message(link, message)
 
-        await self._may_welcome.wait()
+        await self._may_send_session_config.wait()
         if self._options.identity.name == self._options.consortium.orchestrator.name:
             await delay_standby(link, self.links[link.silo_index], self._ledger)
-        link.welcome_time = asyncio.get_running_loop().time()
+        link.session_config_time = asyncio.get_running_loop().time()
         rotation = self._model.create_rotation()
         rotation.add_checkpoints(self._ledger.list_checkpoints())
         checkpoint_index = rotation.get_start_index()

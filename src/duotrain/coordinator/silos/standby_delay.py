@@ -27,9 +27,9 @@ async def delay_standby(link: SiloLink, replicas: Sequence[SiloLink], ledger: Le
     def is_preceded_by(other: SiloLink) -> bool:
         if other.hello.replica_index == link.hello.replica_index:
             return False  # It is link itself, or the connection of an earlier process.
-        if other.welcome_time is None:
+        if other.session_config_time is None:
             return get_rank(other) < get_rank(link)
-        is_recent = loop.time() < other.welcome_time + MAX_DELAY_SECONDS
+        is_recent = loop.time() < other.session_config_time + MAX_DELAY_SECONDS
         return is_recent and get_rank(other)[0] <= MAX_LAG_RATIO * get_rank(link)[0]
 
     if get_rank(link)[0] > MAX_LAG_RECORD_COUNT:

@@ -148,7 +148,7 @@ class TorchLayer:
         gradient: Floats,
         sum_magnitude: float,
     ) -> None:
-        """Limit each row's term of the weight gradient, so that no verdict depends on the cut."""
+        """Limit each row's term of the weight gradient, so that no check depends on the cut."""
         # Large terms can cancel in the sum, so the terms of a linear layer are a second estimate.
         products = np.abs(inputs).max(axis=1, initial=1.0) * np.abs(gradient).max(axis=1)
         estimate = max(sum_magnitude, np.ldexp(products.max(initial=0.0), plan.sum_bits))

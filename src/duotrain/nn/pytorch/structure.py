@@ -1,6 +1,6 @@
 """Finds the constructs that `torch.export` would drop or freeze without an error.
 
-No verdict depends on values: a hook counts whether or not it changes a gradient. The calls here
+No result depends on values: a hook counts whether or not it changes a gradient. The calls here
 take the only path through the module's code, because the export refuses a branch on values.
 """
 

@@ -27,7 +27,7 @@ from duotrain.nn.resolution import get_extra_gradient_bits
 WEIGHT_NORM_BITS = 20  # The weight limit, in integer units.
 GRADIENT_SUM_BOUND = 2.0**61  # What the optimizer accepts.
 MAX_GRADIENT_FRACTION_BITS = 61  # What the gradient clipper accepts.
-GUARD_MARGIN = 0.98  # Gradient sums stay this far below it, which saves SGD a truncation.
+RANGE_CHECK_MARGIN = 0.98  # Gradient sums stay this far below it, which saves SGD a truncation.
 PRODUCT_BOUND = 2.0**61.9  # What truncation and comparison accept.
 NORM_BOUND = 2.0**31.4  # A norm below this has a square below 2**63.
 COARSE_CHECK_RATIO = 2.0**20  # Leaves a check's limit 10 bits, well above its rounding error.
@@ -39,7 +39,9 @@ LAZY_MAX_BATCH_SIZE = 16384  # A larger sum with LAZY_MIN_GRADIENT_BITS needs a 
 MAX_TERM_SHIFT = 8  # Its rounding stays far below the dither of a batch's loss gradients.
 TRUNCATING_INPUT_BITS = 14
 HIDDEN_NORM_LIMIT = 2.0**23
-GRADIENT_NORM_LIMIT = GUARD_MARGIN * 2.0**53  # Adam keeps the 42 bits below its gradient bound.
+GRADIENT_NORM_LIMIT = (
+    RANGE_CHECK_MARGIN * 2.0**53
+)  # Adam keeps the 42 bits below its gradient bound.
 
 # The least room for a row's loss gradient times its activation norm, at gradient_scale 1 and
 # without headroom.
@@ -102,7 +104,7 @@ class ServerPlan:
     activation_checks: dict[Linear, NormCheck] = field(default_factory=dict)
     gradient_checks: dict[Linear, NormCheck] = field(default_factory=dict)
     sum_check: NormCheck | None = None
-    gradient_bound: float = GRADIENT_SUM_BOUND * GUARD_MARGIN
+    gradient_bound: float = GRADIENT_SUM_BOUND * RANGE_CHECK_MARGIN
     requires_fusing: bool = False
     term_shift: int = 0
 
@@ -170,7 +172,7 @@ def plan_server_layers(
     plan = _plan_truncating(job, *arguments)
     _add_extra_gradient_bits(job, plan)
     if mean_gradient_limit is not None:
-        limit = GUARD_MARGIN * mean_gradient_limit * job.training.batch_size
+        limit = RANGE_CHECK_MARGIN * mean_gradient_limit * job.training.batch_size
         _plan_sum_check(
             plan, min(math.ldexp(limit, plan.gradient_fraction_bits), plan.gradient_bound)
         )
@@ -330,7 +332,7 @@ def _plan_truncating_backward(
         prior_bound = batch_norm * _get_matrix_norm(above) / 2**weight_bits
         prior_bound += math.sqrt(element_count)
         plan.gradient_checks[layer] = plan_norm_check(
-            limit * GUARD_MARGIN, prior_bound, element_count
+            limit * RANGE_CHECK_MARGIN, prior_bound, element_count
         )
         batch_norm = limit
     plan.cut_gradient_bits = weight_bits
@@ -357,7 +359,7 @@ def _set_loss_gradient_scale(
     steps_per_unit = min(min(row_limit, sum_limit) / row_room, sum_limit / max(sum_room, 2.0**15))
     scale = steps_per_unit * plan.input_norm / job.get_gradient_scale()
     plan.loss_gradient_bits = math.frexp(scale)[1] - 1
-    plan.gradient_sum_limit = sum_limit * GUARD_MARGIN
+    plan.gradient_sum_limit = sum_limit * RANGE_CHECK_MARGIN
     plan.row_gradient_limit = _get_row_gradient_limit(job, row_limit, sum_limit)
 
 

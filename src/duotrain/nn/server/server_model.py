@@ -142,10 +142,10 @@ class ServerModel:
                 f"a lower limit rounds the weights less), {weight_remedy}"
             )
         self._weight_remedy = describe_remedy(job, weight_remedy)
-        self.weight_guards = [
+        self.weight_range_checks = [
             RangeCheck(0, self._describe_weight_excess(layer.name)) for layer in plan.linears
         ]
-        self.forward_guards = [
+        self.forward_checks = [
             RangeCheck(
                 0,
                 f"the inputs of {layer.name} exceed their limit; "
@@ -154,11 +154,11 @@ class ServerModel:
             for layer in plan.activation_checks
         ]
         self.row_gradient_message = f"{_ROW_GRADIENT_EXCESS}; {self._remedy}"
-        self.row_gradient_guard = RangeCheck(
+        self.row_gradient_check = RangeCheck(
             0, f"{_ROW_GRADIENT_EXCESS}, in any bank's part of the batch; {self._remedy}"
         )
         """The owner checks this itself, except for `mse` on shares."""
-        self.backward_guards = [
+        self.backward_checks = [
             RangeCheck(
                 math.floor(plan.gradient_sum_limit),
                 f"the batch's loss gradients exceed the server layers' limit; {self._remedy}",
@@ -170,13 +170,13 @@ class ServerModel:
                 for layer, check in plan.gradient_checks.items()
             ),
         ]
-        self.sum_guards = []
+        self.sum_checks = []
         if plan.sum_check is not None:
             remedy = self._remedy
             if arithmetic.is_limited_by_eps:
                 remedy = describe_remedy(job, "raise eps, set max_grad_norm or lower lr")
             message = f"the server layers' gradient exceeds its norm limit; {remedy}"
-            self.sum_guards.append(RangeCheck(plan.sum_check.limit, message))
+            self.sum_checks.append(RangeCheck(plan.sum_check.limit, message))
 
     def create_state(self, weights: Floats) -> Words:
         """Return the initial state."""

@@ -132,7 +132,7 @@ class SquaredErrorLoss(SharedLoss):
 
     def __init__(self, server: ServerModel, spec: MseSpec) -> None:
         super().__init__(server)
-        self.range_checks = [server.row_gradient_guard]
+        self.range_checks = [server.row_gradient_check]
         self._spec = spec
 
     def encode_rows(self, rows: Rows, unit: Words, dither: Floats) -> list[Words]:

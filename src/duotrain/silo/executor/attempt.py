@@ -12,7 +12,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from duotrain.commit.fingerprints import FingerprintLog
+from duotrain.commit.fingerprints import SeedFingerprintLog
 from duotrain.errors import RangeError
 from duotrain.mpc.dealer import DealerEngine
 from duotrain.mpc.engine import Owner
@@ -68,7 +68,7 @@ class ExecutorContext(NamedTuple):
     model: SplitModel
     memory: ExecutorMemory
     data: SiloData
-    fingerprints: FingerprintLog
+    fingerprints: SeedFingerprintLog
     get_connections: Callable[[Pair], Awaitable[list[Connection]]]
     send_event: Callable[[Event], None]
 

@@ -9,7 +9,7 @@ from typing import Any
 
 import numpy as np
 
-from duotrain.commit.fingerprints import FingerprintLog
+from duotrain.commit.fingerprints import SeedFingerprintLog
 from duotrain.data.statistics import Statistics
 from duotrain.errors import DataError, RangeError, StorageError
 from duotrain.net.connection import Connection
@@ -86,7 +86,7 @@ class Executor:
             model,
             memory,
             open_silo_data(settings),
-            FingerprintLog(Path(settings.state_directory)),
+            SeedFingerprintLog(Path(settings.state_directory)),
             self.get_connections,
             send_event,
         )

@@ -23,7 +23,7 @@ from duotrain.model_file import (
     remove_warm_start,
     write_result,
 )
-from duotrain.protocol.messages import ModelRelease
+from duotrain.protocol.messages import ModelExport
 from duotrain.protocol.release_policy import Ancestors
 from duotrain.storage.atomic_file import sync_path
 from duotrain.storage.output_file import replace_file
@@ -39,7 +39,7 @@ class _Content(msgspec.Struct, frozen=True):
     form a RunId. continuation_hash is empty if the export has no continuation file.
     """
 
-    release: ModelRelease | None = None
+    release: ModelExport | None = None
     export_hash: bytes = b""
     result: bytes = b""
     validation_count: int = 0
@@ -61,7 +61,7 @@ class ReleaseStore:
         self._is_dirty = False
 
     @property
-    def release(self) -> ModelRelease | None:
+    def release(self) -> ModelExport | None:
         """The trained model that the banks have received. A rewind may have removed its record."""
         return self._content.release
 
@@ -70,7 +70,7 @@ class ReleaseStore:
         has_metrics = bool(read_result(self._state_directory).get("validation"))
         return max(self._content.validation_count, int(has_metrics))
 
-    def store_release(self, release: ModelRelease | None, validation_count: int = 0) -> None:
+    def store_release(self, release: ModelExport | None, validation_count: int = 0) -> None:
         self._store_fields(release=release, validation_count=validation_count)
 
     def store_validation(self, record: Record, ancestors: Ancestors) -> None:
@@ -82,7 +82,7 @@ class ReleaseStore:
         if self.release is None and record.step:
             record_hash = compute_record_hash(record)
             hashes = record_hash, record_hash, ancestors.setup_attempt, ancestors.step_hash
-            self._set_fields(release=ModelRelease(record.step, record.index, *hashes))
+            self._set_fields(release=ModelExport(record.step, record.index, *hashes))
 
     def discard_validation(self, record: Record, logged_hash: bytes) -> None:
         """A step follows a remembered validation in its own chain only with every bank's consent.
@@ -238,7 +238,7 @@ def _read_content(state_directory: Path, job: Job | None = None, run_hash: bytes
             result, read_model(state_directory / MODEL_FILE_NAME), job
         ):
             return _Content()
-    return _Content(ModelRelease(step))
+    return _Content(ModelExport(step))
 
 
 def _is_result_of_other_job(result: dict[str, Any], model: Model, job: Job) -> bool:

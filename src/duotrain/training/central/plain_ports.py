@@ -17,10 +17,10 @@ from duotrain.training.programs import (
     Intermediate,
     Output,
     TaskContext,
-    check_verdict,
     compute_silo_squares,
     find_dealer_input,
     list_parameter_tasks,
+    raise_for_failed_check,
 )
 
 SumRows = Callable[[Sequence[Words]], Iterable[Mapping[Sum, Words]]]
@@ -93,8 +93,8 @@ class PlainPort:
         np.add.at(self._sums[name], np.arange(len(term)) if indexes is None else indexes, term)
 
     def store(self, name: Output, value: Words) -> None:
-        if name == "verdict":
-            check_verdict(self._model, self._kind, value)
+        if name == "check_result":
+            raise_for_failed_check(self._model, self._kind, value)
         self._outputs[name] = value
 
     def cache(self, name: Intermediate, value: Words) -> None:

@@ -43,7 +43,7 @@ class SynchronizationRequest(NamedTuple):
 Event = Delivery | Proposal | SynchronizationRequest
 
 
-class Host(Protocol):
+class CommitIO(Protocol):
     """One session: an ordered channel to the peer, and serial execution of store methods."""
 
     def send_message(self, message: LedgerMessage, *arrays: Words) -> None: ...

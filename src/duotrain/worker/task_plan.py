@@ -27,7 +27,7 @@ class WorkerContext(NamedTuple):
     links: WorkerLinks
 
 
-class Work:
+class WorkerTaskPlan:
     """One worker's view of one attempt. routes holds (silo index, route index, row count)."""
 
     def __init__(self, context: WorkerContext, assignment: Assignment, mailbox: Mailbox) -> None:
@@ -71,7 +71,7 @@ class Work:
                 self.collected_silos = {i for i in attempt.participants if groups[i] == group_index}
 
     def uses_worker(self, worker: NodeId) -> bool:
-        """Return whether the worker may have work, or shards to send to its siblings."""
+        """Return whether the worker may have tasks, or shards to send to its siblings."""
         is_sibling = worker.server_index == self.server_index
         has_shards = is_sibling and worker.index in self.assignment.cached_owner_workers
         return has_shards or has_weight(self.attempt.worker_weights, worker)

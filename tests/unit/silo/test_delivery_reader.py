@@ -13,7 +13,7 @@ from duotrain.errors import HaltError
 from duotrain.protocol import messages
 from duotrain.protocol.data_messages import ReleasedPart, ReleaseSeed
 from duotrain.runtime.mailbox import Mailbox
-from duotrain.silo.release_reader import SUM_TIMEOUT_SECONDS, ReleaseReader
+from duotrain.silo.delivery_reader import SUM_TIMEOUT_SECONDS, RecordDeliveryReader
 from duotrain.silo.sums.released_sums import MAX_SUM_COUNT, ReleasedSums
 from duotrain.system.concurrency import Notifier
 from duotrain.training.model import SplitModel
@@ -30,7 +30,7 @@ PARTS = MODEL.list_released_parts("step")
 PAYLOAD = np.arange(PARTS[-1].span.stop)
 COMMITTED_ID, ABORTED_ID = b"c" * 16, b"a" * 16
 RECORD = SimpleNamespace(index=5, kind="step", step=5, attempt=COMMITTED_ID)
-RELEASE = messages.Release(RECORD, bytes(32), has_payload=False)
+RELEASE = messages.RecordDelivery(RECORD, bytes(32), has_payload=False)
 
 
 def send_parts(sums, attempt_id, indexes, payload=PAYLOAD):
@@ -39,7 +39,7 @@ def send_parts(sums, attempt_id, indexes, payload=PAYLOAD):
         sums.handle_message(PARTS[index].primary_index, message, payload[PARTS[index].span])
 
 
-def read_release(send_sums, releases=(RELEASE, RELEASE)):
+def read_delivery(send_sums, releases=(RELEASE, RELEASE)):
     """Return the payload, each server's number of requests, and the seconds that it took."""
 
     async def run_reader():
@@ -49,7 +49,7 @@ def read_release(send_sums, releases=(RELEASE, RELEASE)):
             inbox.put(index, (releases[index], half if releases[index].has_payload else half[:0]))
             inbox.put(("half", index), half)
         send_sums(sums)
-        _, payload = await ReleaseReader(inbox, servers, sums, changes).read_release(4)
+        _, payload = await RecordDeliveryReader(inbox, servers, sums, changes).read_delivery(4)
         requests = [[message for message, _ in server.sent] for server in servers]
         assert all(sent in ([], [messages.PayloadRequest(RECORD.index)]) for sent in requests)
         np.testing.assert_array_equal(payload, PAYLOAD)
@@ -65,7 +65,7 @@ def test_complete_sum_needs_no_request():
         send_parts(sums, ABORTED_ID, [0, 1, 2], -PAYLOAD)
 
     assert len(PARTS) == 3
-    assert read_release(send_sums) == ([0, 0], 0)
+    assert read_delivery(send_sums) == ([0, 0], 0)
 
 
 def test_late_part_is_awaited():
@@ -73,7 +73,7 @@ def test_late_part_is_awaited():
         send_parts(sums, COMMITTED_ID, [0, 2])
         asyncio.get_running_loop().call_later(0.5, send_parts, sums, COMMITTED_ID, [1])
 
-    assert read_release(send_sums) == ([0, 0], 0.5)
+    assert read_delivery(send_sums) == ([0, 0], 0.5)
 
 
 @pytest.mark.parametrize(
@@ -88,7 +88,7 @@ def test_sum_is_awaited_after_a_change_of_members_only_if_the_own_term_is_newer(
         sums.add_own_term(ABORTED_ID, term_step, [])
         asyncio.get_running_loop().call_later(0.5, send_parts, sums, COMMITTED_ID, [1])
 
-    assert read_release(send_sums) == expected
+    assert read_delivery(send_sums) == expected
 
 
 @pytest.mark.parametrize("indexes", [[], [0, 1], [1, 2]])
@@ -97,20 +97,20 @@ def test_parts_of_an_aborted_attempt_never_complete_a_sum(indexes):
         send_parts(sums, COMMITTED_ID, indexes)
         send_parts(sums, ABORTED_ID, [0, 1, 2], -PAYLOAD)
 
-    assert read_release(send_sums) == ([1, 1], SUM_TIMEOUT_SECONDS)
+    assert read_delivery(send_sums) == ([1, 1], SUM_TIMEOUT_SECONDS)
 
 
 def test_silo_that_gets_no_sums_requests_at_once_and_only_the_omitted_half():
     with_payload = msgspec.structs.replace(RELEASE, has_payload=True)
-    assert read_release(lambda sums: None) == ([1, 1], 0)
-    assert read_release(lambda sums: None, (with_payload, RELEASE)) == ([0, 1], 0)
-    assert read_release(lambda sums: None, (with_payload, with_payload)) == ([0, 0], 0)
+    assert read_delivery(lambda sums: None) == ([1, 1], 0)
+    assert read_delivery(lambda sums: None, (with_payload, RELEASE)) == ([0, 1], 0)
+    assert read_delivery(lambda sums: None, (with_payload, with_payload)) == ([0, 0], 0)
 
 
 def test_different_records_halt_the_silo():
     other = SimpleNamespace(**vars(RECORD) | {"attempt": ABORTED_ID})
     with pytest.raises(HaltError, match="different records at index 5"):
-        read_release(lambda sums: None, (RELEASE, msgspec.structs.replace(RELEASE, record=other)))
+        read_delivery(lambda sums: None, (RELEASE, msgspec.structs.replace(RELEASE, record=other)))
 
 
 def test_sum_can_be_unmasked_only_with_every_part_and_both_seeds():

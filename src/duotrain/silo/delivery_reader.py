@@ -26,7 +26,7 @@ RetryWrite = Callable[[Callable[[], Any]], Awaitable[Any]]
 """Calls a function until the disk has space for it, and returns its result."""
 
 
-class ReleaseReader:
+class RecordDeliveryReader:
     """inbox holds each server's messages under its index, and its halves under ("half", index)."""
 
     def __init__(
@@ -37,11 +37,13 @@ class ReleaseReader:
         self._sums = sums
         self._changes = changes
 
-    async def read_release(self, applied_index: int) -> tuple[list[messages.Release], Words | None]:
+    async def read_delivery(
+        self, applied_index: int
+    ) -> tuple[list[messages.RecordDelivery], Words | None]:
         """Return the masked payload too, except for a checkpoint that follows applied_index."""
         items = [await self._inbox.get(index) for index in range(2)]
         releases = [release for release, _ in items]
-        if not all(isinstance(release, messages.Release) for release in releases):
+        if not all(isinstance(release, messages.RecordDelivery) for release in releases):
             raise ProtocolViolation("a server repeated its SessionConfig")
         record = releases[0].record
         if releases[1].record != record:
