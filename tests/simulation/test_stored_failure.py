@@ -36,7 +36,7 @@ def test_emptied_server_takes_only_a_failure_of_its_run(monkeypatch, name, has_o
         run.restart_node(other_name)
         if has_other_data:
             run.advance_by(4)
-            assert not node.monitor.event_counts["failed_check"]
+            assert not node.monitor.totals.event_counts["failed_check"]
         else:
             with pytest.raises(AssertionError, match=r"failed: RangeError.*injected failure"):
                 run.advance_by(4)

@@ -10,8 +10,8 @@ import psutil
 
 from duotrain.commit.silo_head import read_current_slot
 from duotrain.errors import ConfigError, StorageError
-from duotrain.monitoring.monitor import HEARTBEAT_INTERVAL_SECONDS
 from duotrain.monitoring.status_files import NodeStatus, read_node_status
+from duotrain.monitoring.status_writer import HEARTBEAT_INTERVAL_SECONDS
 from duotrain.silo.state_files.release_store import read_verified_result
 from duotrain.storage.state_directory import DirectoryLock
 

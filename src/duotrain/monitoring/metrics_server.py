@@ -8,7 +8,7 @@ import socket
 import sys
 import threading
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from http import HTTPStatus
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from typing import TYPE_CHECKING, Protocol, get_args
@@ -36,24 +36,22 @@ _PHASES = (
 _LINKS = "silos_to_orchestrator", "orchestrator_to_silos", "between_servers", "inside_orchestrator"
 
 
-class MetricSource(Protocol):
-    """The part of a node's `Monitor` that the endpoint reads."""
+class Totals(Protocol):
+    """The counters of a node's `Monitor`."""
 
     round_count: int
     event_counts: Counter[str]
     seconds_by_phase: dict[str, float]
     bytes_by_link: dict[str, int]
 
-    def get_status(self) -> NodeStatus: ...
-
 
 class _MonitorCollector(Collector):
-    def __init__(self, monitor: MetricSource) -> None:
-        self._monitor = monitor
+    def __init__(self, get_status: Callable[[], NodeStatus], totals: Totals) -> None:
+        self._get_status = get_status
+        self._totals = totals
 
     def collect(self) -> Iterator[Metric]:
-        monitor = self._monitor
-        status = monitor.get_status()
+        status, totals = self._get_status(), self._totals
         for name, description, value in (
             ("committed_step", "Last step that both servers hold", status.committed_step),
             ("stop_step", "Step at which the run stops", status.total_steps),
@@ -61,17 +59,17 @@ class _MonitorCollector(Collector):
             ("uncopied_records", "Old records yet to copy", status.uncopied_record_count),
         ):
             yield GaugeMetricFamily(f"duotrain_{name}", description, value=value)
-        yield CounterMetricFamily("duotrain_rounds", "Protocol rounds", value=monitor.round_count)
+        yield CounterMetricFamily("duotrain_rounds", "Protocol rounds", value=totals.round_count)
         states = {state: state == status.state for state in get_args(State)}
         waits = {name: status.updated_at - since for name, since in status.waiting_since.items()}
         is_timed = status.role == "orchestrator"
-        seconds_by_phase = dict.fromkeys(_PHASES if is_timed else (), 0) | monitor.seconds_by_phase
-        bytes_by_link = dict.fromkeys(_LINKS if is_timed else (), 0) | monitor.bytes_by_link
+        seconds_by_phase = dict.fromkeys(_PHASES if is_timed else (), 0) | totals.seconds_by_phase
+        bytes_by_link = dict.fromkeys(_LINKS if is_timed else (), 0) | totals.bytes_by_link
         gauge, counter = GaugeMetricFamily, CounterMetricFamily
         for family_type, name, description, label, values in (
             (gauge, "state", "1 for the current state", "state", states),
             (gauge, "waiting_seconds", "Current wait for a party", "party", waits),
-            (counter, "events", "Logged events", "event", monitor.event_counts),
+            (counter, "events", "Logged events", "event", totals.event_counts),
             (counter, "phase_seconds", "Time by step phase", "phase", seconds_by_phase),
             (counter, "link_bytes", "Traffic by link", "link", bytes_by_link),
         ):
@@ -89,10 +87,12 @@ def is_healthy(status: NodeStatus) -> bool:
 
 
 @contextlib.contextmanager
-def serve_metrics(monitor: MetricSource, address: Address) -> Iterator[None]:
+def serve_metrics(
+    get_status: Callable[[], NodeStatus], totals: Totals, address: Address
+) -> Iterator[None]:
     """Serve the endpoint from a background thread for the duration of the context."""
     registry = CollectorRegistry()
-    registry.register(_MonitorCollector(monitor))
+    registry.register(_MonitorCollector(get_status, totals))
     ProcessCollector(registry=registry)
 
     class Handler(BaseHTTPRequestHandler):
@@ -103,7 +103,7 @@ def serve_metrics(monitor: MetricSource, address: Address) -> Iterator[None]:
             if path == "/metrics":
                 self._send_body(HTTPStatus.OK, CONTENT_TYPE_LATEST, generate_latest(registry))
             elif path == "/health":
-                status = monitor.get_status()
+                status = get_status()
                 code = HTTPStatus.OK if is_healthy(status) else HTTPStatus.SERVICE_UNAVAILABLE
                 body = {
                     "state": status.state,

@@ -177,7 +177,7 @@ def test_endpoint_serves_metrics_and_health(tmp_path, monkeypatch):
         assert (status_code, json.loads(body)["waiting_for"]) == (503, ['a "quoted" bank'])
         assert send_request(address, "/status.json")[0] == 404
         with pytest.raises(ConfigError, match="--metrics"):
-            metrics_server.serve_metrics(monitor, address).__enter__()
+            metrics_server.serve_metrics(monitor.get_status, monitor.totals, address).__enter__()
 
     with reserve_addresses(1) as (address,):
         run_with_monitor(tmp_path, send_requests, address)

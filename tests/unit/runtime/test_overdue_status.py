@@ -72,5 +72,5 @@ def test_node_that_may_have_missed_the_end_gives_the_remedy(
     clock.seconds += 31
     assert remedy in monitor.get_status().detail
     monitor._record_long_wait()
-    monitor._write_files()
+    monitor._writer.write_files()
     assert remedy in capsys.readouterr().err
