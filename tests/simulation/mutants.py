@@ -50,7 +50,7 @@ _TRUST_THE_LOG_POSITION = [
     Edit(
         f"{_FOLLOWER}.can_prepare_step", "self.state.step ==", "self.record and self.record.step =="
     ),
-    Edit(f"{_FOLLOWER}.can_prepare_step", "self._subscribed_checkpoint_index", "0"),
+    Edit(f"{_FOLLOWER}.can_prepare_step", "self.replay.checkpoint_index", "0"),
     Edit("training.silo_state:SiloState.check_step", "self.step != expected_step", "False"),
 ]
 
@@ -70,7 +70,7 @@ MUTANTS = {
     ),
     "write_each_replayed_export": Mutant(
         "with that of the earlier step",
-        [Edit(f"{_FOLLOWER}._apply_export", "record.index < self._newest_export_index", "False")],
+        [Edit(f"{_FOLLOWER}._apply_export", "record.index < self.replay.export_index", "False")],
         {"is_wide": True},
     ),
     "skip_the_newest_export": Mutant(
@@ -80,7 +80,13 @@ MUTANTS = {
     ),
     "trust_the_final_model_file": Mutant(
         "differs from the reference's",
-        [Edit(f"{_FOLLOWER}._find_final_export_hash", "if is_intact", "if is_head")],
+        [
+            Edit(
+                "silo.output_writer:OutputWriter._find_final_export_hash",
+                "if is_intact",
+                "if is_head",
+            )
+        ],
         {"is_wide": True, "fault_names": ["corrupt_output"]},
     ),
     "acknowledge_before_fsync": Mutant(

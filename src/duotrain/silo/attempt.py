@@ -181,7 +181,7 @@ class SiloAttempt:
                 state_digest = self._compute_state_digest(context.executors.memory.weights)
         if Sum.SUB_BINS in self._sum_sizes:
             masked, seeds = await receive_summary(context.model, self.executor_events)
-            summary = context.follower.unmask_summary(attempt.id, masked, seeds)
+            summary = context.follower.unmasker.unmask_summary(attempt.id, masked, seeds)
             counts = await asyncio.get_running_loop().run_in_executor(
                 context.metrics_pool, count_sub_bins, context.model.job, summary, key_arrays
             )
@@ -313,7 +313,9 @@ class SiloAttempt:
         while not (masked := context.sums.find_sum(attempt_id)) or not masked.can_unmask(False):
             await context.changes.wait_for_change()
         words = masked.words[: context.model.silo_sum_size]
-        return context.follower.unmask_sum(words, masked.get_seeds(), self.attempt.sum_bit_count)
+        return context.follower.unmasker.unmask_sum(
+            words, masked.get_seeds(), self.attempt.sum_bit_count
+        )
 
     def _send_task_input(self, name: DealerInput, words: list[int]) -> None:
         for task_index, executor_index in self._input_tasks[name].items():
@@ -423,7 +425,7 @@ class SiloAttempt:
             check_logits(terms, self._context.model, attempt.kind, follower.state.step, names)
             is_allowed = options.allows_intermediate_validation
             check_untrained_validation(job, attempt.kind, attempt.step, is_allowed)
-        if release and release.record_hash == follower.logged_export_hash:
+        if release and release.record_hash == follower.replay.logged_export_hash:
             # Any later step of this chain had every bank's consent.
             if self._row_executors and attempt.step > release.step:
                 check_rows_after_release(terms, release.step, follower.state.step, names)

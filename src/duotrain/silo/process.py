@@ -189,7 +189,7 @@ class Silo:
         self._profile_log = ProfileLog(self._options.job, state_directory, summary, table_digest)
         await self._profile_log.publish_profile()
         self._digest_file = TableDigestFile(state_directory, table_digest)
-        is_finished = bool(self._follower.export_hash) and self._compare_stored_digest()
+        is_finished = bool(self._follower.outputs.export_hash) and self._compare_stored_digest()
 
         finders = create_finders(self._options, self._endpoint, self._follower.heads, replica_index)
 
@@ -203,7 +203,7 @@ class Silo:
                     summary.validation_row_count,
                     table_digest,
                     follower.heads.head,
-                    follower.get_complete_export_hash(),
+                    follower.outputs.get_complete_export_hash(),
                     follower.index,
                     split_history=follower.state.earlier_history if holds_out_rows else None,
                     held_out_count=summary.held_out_count,
@@ -221,7 +221,7 @@ class Silo:
 
         def is_needed() -> bool:
             roles = [connection.peer_role for connection in self._connections]
-            return "orchestrator" in roles or not self._follower.export_hash
+            return "orchestrator" in roles or not self._follower.outputs.export_hash
 
         heads, directory = self._follower.heads, self._options.state_directory
         head_sync = sync_heads(heads, directory, self._changes, self._sync_pool)
@@ -395,7 +395,7 @@ class Silo:
             masked: Words | LazyWords | None
             releases, masked = await reader.read_delivery(follower.get_complete_index())
             if (record := releases[0].record).kind == "export" and masked is not None:
-                size, directory = follower.export_size, self._options.state_directory
+                size, directory = follower.outputs.get_export_size(), self._options.state_directory
                 masked = await reader.read_export(record, masked, size, directory, retry_write)
             if releases[0].record.kind != "step":  # `check` compares it with the current inputs.
                 self._digest_file.store_digest(self._options.job.setup_version)
@@ -509,7 +509,7 @@ class Silo:
                 self._finish(OtherSetupVersion(setup_version))
             case messages.Finish(None) if connection.peer_role == "orchestrator":
                 head = self._follower.heads.head
-                if head is None or head.record_hash != self._follower.export_hash:
+                if head is None or head.record_hash != self._follower.outputs.export_hash:
                     self._finish(ProtocolViolation("a server ended the run without a model"))
                     return
                 self._digest_file.store_digest()

@@ -57,10 +57,10 @@ def test_running_silo_finishes_after_rebuilding_its_model(tmp_path):
     chain = FakeChain(tmp_path, "step", "export")
     with chain.open_follower() as follower:
         chain.apply_records(follower, [0, 1, 2])
-        expected_hash = follower.export_hash
+        expected_hash = follower.outputs.export_hash
         (chain.state_directory / "model.safetensors").unlink()
         chain.apply_records(follower, [2])
-        assert follower.export_hash == expected_hash != b""
+        assert follower.outputs.export_hash == expected_hash != b""
         assert follower.releases.has_outputs(expected_hash)
 
 

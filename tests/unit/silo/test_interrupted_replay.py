@@ -14,7 +14,10 @@ def test_failed_rewrite_of_the_final_model_keeps_the_silo_finished(tmp_path):
     chain = FakeChain(tmp_path, "step", "export", job=job)
     with chain.open_follower() as follower:
         chain.apply_records(follower, range(3))
-    expected_hash, expected_result = follower.export_hash, read_result(chain.state_directory)
+    expected_hash, expected_result = (
+        follower.outputs.export_hash,
+        read_result(chain.state_directory),
+    )
     (chain.state_directory / RELEASE_FILE_NAME).unlink()  # 6bd944d stored none.
 
     with chain.open_follower() as follower:
@@ -26,7 +29,7 @@ def test_failed_rewrite_of_the_final_model_keeps_the_silo_finished(tmp_path):
 
     assert read_result(chain.state_directory) == expected_result != {}
     with chain.open_follower() as follower:
-        assert follower.export_hash == expected_hash != b""
+        assert follower.outputs.export_hash == expected_hash != b""
         assert not follower.releases.has_outputs(expected_hash)
         chain.apply_records(follower, range(3))
         assert follower.releases.has_outputs(expected_hash)
@@ -42,8 +45,8 @@ def test_outputs_of_an_earlier_step_are_not_the_final_model(tmp_path):
         chain.apply_records(follower, [3, 4])
     (chain.state_directory / RELEASE_FILE_NAME).unlink()  # 6bd944d stored none.
     with chain.open_follower() as follower:
-        assert follower.export_hash != b""
+        assert follower.outputs.export_hash != b""
     for path, content in backup.items():
         path.write_bytes(content)
     with chain.open_follower() as follower:
-        assert follower.export_hash == b""
+        assert follower.outputs.export_hash == b""

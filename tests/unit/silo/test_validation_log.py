@@ -4,7 +4,6 @@ import asyncio
 import errno
 import json
 import os
-from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -16,6 +15,7 @@ from duotrain.coordinator.metrics_store import MetricsStore
 from duotrain.coordinator.silos.record_stream import RecordDeliverySource, SiloLink
 from duotrain.nn.metrics.summary import get_summary_size
 from duotrain.protocol import messages
+from duotrain.protocol.messages import SessionConfig
 from duotrain.silo.state_files.validation_log import ValidationLog
 from support.cluster_harness import SMALL_JOB
 from support.follower_harness import FakeChain
@@ -66,9 +66,7 @@ def test_rewinding_silo_requests_every_validation(chain):
     with chain.open_follower() as follower:
         chain.apply_records(follower, range(7))
     table = RunTable(None, 1, chain.entries[5].record.parent_hash.hex())
-    configs = [
-        SimpleNamespace(lacks_validation=False, checkpoint_index=0, export_index=0, export_hash=b"")
-    ] * 2
+    configs = [SessionConfig([100], 1, 0, bytes(32), 0, b"", False, False)] * 2
     with chain.open_follower(table) as follower:
         assert follower.create_subscription(configs).validation_count == 0
 
