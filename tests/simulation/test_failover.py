@@ -6,7 +6,7 @@ import math
 import pytest
 
 from duotrain.coordinator.silos.failure_detector import SERVER_RETURN_GRACE_SECONDS
-from duotrain.silo import process as silo_process
+from duotrain.silo import inputs as silo_inputs
 from simulation.network import Network, SimulatedConnection
 from simulation.process import Process, get_current_process
 from simulation.scripted import start_run
@@ -51,7 +51,7 @@ def reset_link_on_payloads(monkeypatch):
 
 
 def delay_tables(monkeypatch, seconds):
-    run_in_thread = silo_process.run_in_daemon_thread
+    run_in_thread = silo_inputs.run_in_daemon_thread
 
     async def run_with_delay(function):
         is_replica = get_current_process().node.name == REPLICA
@@ -59,7 +59,7 @@ def delay_tables(monkeypatch, seconds):
             await asyncio.sleep(seconds)
         return await run_in_thread(function)
 
-    monkeypatch.setattr(silo_process, "run_in_daemon_thread", run_with_delay)
+    monkeypatch.setattr(silo_inputs, "run_in_daemon_thread", run_with_delay)
 
 
 @each_remedy

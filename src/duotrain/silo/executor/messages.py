@@ -111,7 +111,8 @@ class DataUnavailable(msgspec.Struct, frozen=True, tag=True):
 
 
 Command = OpenTables | Prepare | Start | TaskInput | Close
-Event = SumReady | UploadSent | RangeExceeded | DataUnavailable | Failure
+AttemptEvent = SumReady | UploadSent | RangeExceeded | Failure
+Event = AttemptEvent | DataUnavailable
 ChildCommand = Command | Ping
 ChildEvent = Event | Pong
 

@@ -112,7 +112,7 @@ class ReleasedSums:
         self._model = model
         self._narrow_bit_count = narrow_bit_count
         self._changes = changes
-        self._open_attempt_ids = open_attempt_ids
+        self.open_attempt_ids = open_attempt_ids
         self._sums: dict[bytes, MaskedSum] = {}
 
     def handle_message(self, server_index: int, message: Any, payload: Words) -> None:
@@ -153,7 +153,7 @@ class ReleasedSums:
     def _open_sum(self, attempt_id: bytes, step: int) -> MaskedSum:
         if attempt_id not in self._sums:
             self._sums[attempt_id] = MaskedSum(self._model, step)
-            other_ids = [key for key in self._sums if key not in self._open_attempt_ids]
+            other_ids = [key for key in self._sums if key not in self.open_attempt_ids]
             for key in other_ids[:-MAX_SUM_COUNT]:
                 del self._sums[key]
         return self._sums[attempt_id]

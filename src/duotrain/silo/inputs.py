@@ -1,0 +1,78 @@
+"""A silo's data files after their scan, and the digest that binds them to the run."""
+
+from duotrain.compatibility.positional_split import list_holdout_warnings
+from duotrain.errors import DataError
+from duotrain.runtime.options import NodeOptions
+from duotrain.silo.executor.group import ExecutorGroup
+from duotrain.silo.executor.messages import (
+    OpenTables,
+)
+from duotrain.silo.follower import SiloFollower
+from duotrain.silo.setup_version import (
+    select_previous_version,
+)
+from duotrain.silo.state_files.profile_log import ProfileLog
+from duotrain.silo.state_files.table_digest import TableDigestFile, compute_table_digest
+from duotrain.system.concurrency import (
+    run_in_daemon_thread,
+)
+from duotrain.system.exit_status import is_transient_error
+from duotrain.training.silo_rows.silo_data import DataSummary, SiloData
+
+
+class SiloInputs:
+    def __init__(
+        self,
+        options: NodeOptions,
+        data: SiloData,
+        summary: DataSummary,
+        table_digest: bytes,
+        profile_log: ProfileLog,
+    ) -> None:
+        self.data = data
+        self.summary = summary
+        self.table_digest = table_digest
+        self.digest_file = TableDigestFile(options.state_directory, table_digest)
+        self.has_open_tables = False
+        self._options = options
+        self._profile_log = profile_log
+
+    def compare_stored_digest(self) -> bool:
+        """No server may be left to tell a finished silo its run's version, so it tries each."""
+        try:
+            return self.digest_file.compare_digest()
+        except DataError as error:
+            raise select_previous_version(self._options.job.setup_version, error) from None
+
+    async def open_tables(self, follower: SiloFollower, executors: ExecutorGroup) -> None:
+        """Prepare the features from the statistics of the setup, which follower has applied."""
+        statistics = follower.state.statistics
+        warnings = list_holdout_warnings(follower.state.split, self._options.identity.name)
+        await self._profile_log.publish_comparison(
+            statistics, follower.setup_sum, follower.heads.setup_hash, warnings
+        )
+        await run_in_daemon_thread(lambda: self.data.open_tables(statistics))
+        mean, std = statistics.mean.tolist(), statistics.std.tolist()
+        executors.broadcast(
+            OpenTables(mean, std, self.data.file_digests, statistics.untrained_columns)
+        )
+        self.has_open_tables = True
+
+
+async def scan_inputs(options: NodeOptions, data: SiloData, warm_start_digest: bytes) -> SiloInputs:
+    """Scan the data files, and publish their profile."""
+
+    def scan_files() -> DataSummary:
+        try:
+            return data.scan_files()
+        except DataError as error:
+            if is_transient_error(error):
+                raise
+            raise select_previous_version(options.job.setup_version, error) from None
+
+    summary = await run_in_daemon_thread(scan_files)
+    storage_key = options.identity.storage_key
+    table_digest = compute_table_digest(storage_key, summary.content_digest, warm_start_digest)
+    profile_log = ProfileLog(options.job, options.state_directory, summary, table_digest)
+    await profile_log.publish_profile()
+    return SiloInputs(options, data, summary, table_digest, profile_log)

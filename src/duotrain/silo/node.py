@@ -1,0 +1,33 @@
+"""The objects that last as long as a silo's process, and that its shorter-lived parts share."""
+
+from collections.abc import Callable
+from typing import NamedTuple
+
+from duotrain.monitoring.monitor import Monitor
+from duotrain.monitoring.wait_report import SiloStatus
+from duotrain.net.endpoint import Endpoint
+from duotrain.protocol import messages
+from duotrain.runtime.congestion_detector import CongestionDetector
+from duotrain.runtime.options import NodeOptions
+from duotrain.silo.exit_gate import ExitGate
+from duotrain.silo.follower import SiloFollower
+from duotrain.silo.range_checks import CheckOpener
+from duotrain.system.concurrency import (
+    Notifier,
+)
+from duotrain.training.model import SplitModel
+
+
+class SiloNode(NamedTuple):
+    options: NodeOptions
+    model: SplitModel
+    endpoint: Endpoint
+    monitor: Monitor
+    status: SiloStatus
+    follower: SiloFollower
+    checks: CheckOpener
+    exit_gate: ExitGate
+    congestion: CongestionDetector
+    changes: Notifier
+    broadcast: Callable[[messages.BaseMessage], None]
+    """Sends a message to the coordinators of the current session."""
