@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from duotrain.coordinator.process import Coordinator
+from duotrain.coordinator.silo_admission import SiloAdmission
 from duotrain.protocol.messages import FailedCheck
 from simulation.disk_image import DiskImage
 from simulation.scripted import start_run
@@ -12,17 +12,17 @@ from simulation.scripted import start_run
 @pytest.mark.parametrize("name", ["orchestrator", "helper"])
 @pytest.mark.parametrize("has_other_data", [True, False])
 def test_emptied_server_takes_only_a_failure_of_its_run(monkeypatch, name, has_other_data):
-    serve_silo, connections = Coordinator._serve_silo, []
+    serve_silo, connections = SiloAdmission.serve_silo, []
     other_name = "helper" if name == "orchestrator" else "orchestrator"
 
-    async def serve_failed_replica(coordinator, connection):
+    async def serve_failed_replica(admission, connection):
         """The first hello has a failure, and its connection closes before the synchronization."""
         if not connections:
             connections.append(connection)
             hello = replace(connection.hello, failed_check=FailedCheck(1, "injected failure"))
             connection.hello = replace(hello, table_digest=bytes(32)) if has_other_data else hello
             connection.close()
-        await serve_silo(coordinator, connection)
+        await serve_silo(admission, connection)
 
     with start_run() as run:
         run.advance_by(4)
@@ -30,7 +30,7 @@ def test_emptied_server_takes_only_a_failure_of_its_run(monkeypatch, name, has_o
         run.stop_node(name)
         node = run.nodes[name]
         node.image, node.has_finished = DiskImage(), False
-        monkeypatch.setattr(Coordinator, "_serve_silo", serve_failed_replica)
+        monkeypatch.setattr(SiloAdmission, "serve_silo", serve_failed_replica)
         run.world.start_node(node)
         run.wait_until(lambda: connections)
         run.restart_node(other_name)

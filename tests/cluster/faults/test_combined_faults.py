@@ -9,7 +9,8 @@ import pytest
 from duotrain.cli.rewind import approve_rewind
 from duotrain.commit.record import SERVER_NAMES
 from duotrain.commit.silo_head import SiloHead, read_current_slot
-from duotrain.coordinator.process import Coordinator
+from duotrain.config.run_rules import SETUP_VERSION
+from duotrain.coordinator.silo_admission import SiloAdmission
 from duotrain.errors import HaltError
 from duotrain.launcher.supervisor import NodeFailedError
 from duotrain.protocol.messages import FailedCheck
@@ -84,8 +85,9 @@ def test_empty_server_checks_the_head_of_a_silo_with_an_older_setup_version(tmp_
         await pair.restart()
         hello = mock.Mock(setup_version=2, head=SiloHead(5, 5, b"h" * 32))
         connection = mock.Mock(hello=hello, wait_closed=mock.AsyncMock())
+        admission = SiloAdmission(mock.Mock(ledger=pair.ledgers[0]))
         try:
-            await Coordinator._admit_silo(mock.Mock(_ledger=pair.ledgers[0]), None, connection)
+            await admission._admit_silo(mock.Mock(setup_version=SETUP_VERSION), connection)
         finally:
             pair.close()
 

@@ -43,6 +43,7 @@ class SiloRegistry:
         self.rules: AttemptRules
         self._plan_deriver: PlanDeriver
         self.silo_key = derive_silo_key(options.identity.storage_key, options.job, names)
+        self.setup_version = options.job.setup_version
         self.validation_counts: list[int] = []
         self._options = options
         self.links: list[list[SiloLink]] = [[] for _ in names]

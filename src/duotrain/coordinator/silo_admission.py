@@ -1,0 +1,94 @@
+"""Holds each silo's connection until a session with the other server can serve it."""
+
+import asyncio
+
+from duotrain.commit.errors import SessionError
+from duotrain.commit.record import is_in_roster
+from duotrain.coordinator.node import CoordinatorNode
+from duotrain.coordinator.silos.silo_registry import SiloRegistry
+from duotrain.errors import (
+    ConfigError,
+    DataError,
+    HaltError,
+)
+from duotrain.monitoring.wait_report import (
+    RECONNECTION_GRACE_SECONDS,
+)
+from duotrain.net.connection import Connection
+from duotrain.protocol import messages
+from duotrain.protocol.failures import RunHalted
+from duotrain.system.concurrency import run_first
+
+
+class SiloAdmission:
+    def __init__(self, node: CoordinatorNode) -> None:
+        self.connections: set[Connection] = set()
+        self.registry: SiloRegistry | None = None
+        """That of the current session, once its chains are synchronized."""
+        self.fatal_error: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+        """Fails if a silo's hello shows that the run cannot continue."""
+        self._node = node
+        self._failure_reports: dict[tuple[str, bytes, bytes], Connection] = {}
+
+    async def serve_silo(self, connection: Connection) -> None:
+        node = self._node
+        self.connections.add(connection)
+        node.shutdown.add_replica(connection)
+        if connection.hello.failed_check:
+            key = connection.peer_name, connection.hello.table_digest, connection.hello.setup_hash
+            self._failure_reports[key] = connection
+            if node.ledger.record_count or self.registry is not None:
+                self.handle_failure_reports()
+        try:
+            await run_first(self._wait_for_session(connection), connection.wait_closed())
+            if node.shutdown.has_model(connection):
+                node.shutdown.finish_replica(connection)
+            elif self.registry is not None and not connection.is_closed:
+                await self._admit_silo(self.registry, connection)
+        except SessionError:
+            connection.close()
+        except (HaltError, DataError, ConfigError) as error:
+            if not self.fatal_error.done():
+                self.fatal_error.set_exception(RunHalted(str(error)))
+            await asyncio.shield(connection.wait_closed())  # Stay listed for the broadcast.
+        finally:
+            self.connections.discard(connection)
+
+    def handle_failure_reports(self) -> None:
+        """An empty chain must be synchronized first. A replica with other data is another run's."""
+        node = self._node
+        setup = node.ledger.get_latest("setup") if self._failure_reports else None
+        for (name, table_digest, setup_hash), connection in self._failure_reports.items():
+            if node.ledger.is_other_run(setup_hash):
+                continue
+            if not setup or is_in_roster(setup, name, table_digest):
+                node.range_checks.handle_result(connection, connection.hello.failed_check)
+        self._failure_reports.clear()
+
+    def disconnect_silos(self) -> None:
+        if self.registry is not None:
+            self.registry = None
+            for silo_connection in self.connections:
+                silo_connection.close()
+
+    async def _admit_silo(self, silos: SiloRegistry, connection: Connection) -> None:
+        if connection.hello.setup_version == silos.setup_version:
+            await silos.serve_silo(connection)
+        else:
+            ledger = self._node.ledger
+            if not ledger.record_count:  # Both servers may have lost an older version's run.
+                await ledger.check_silo_head(connection.hello.head, connection.peer_name)
+            connection.send(messages.SetupVersion(silos.setup_version))
+            await connection.wait_closed()
+
+    async def _wait_for_session(self, silo: Connection) -> None:
+        """Meanwhile, tell the silo that this server waits for the other."""
+        node = self._node
+
+        def can_answer() -> bool:
+            return self.registry is not None or node.shutdown.has_model(silo)
+
+        if not await node.changes.wait_with_timeout(can_answer, RECONNECTION_GRACE_SECONDS):
+            silo.send(messages.Waiting([node.other_server.name]))
+            await node.changes.wait_until(can_answer)
+            silo.send(messages.Waiting([]))
