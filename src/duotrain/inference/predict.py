@@ -1,7 +1,6 @@
 """Scores a data file with a released model, locally and in bounded memory."""
 
 from collections.abc import Collection, Iterator, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import numpy as np
@@ -9,6 +8,7 @@ import pyarrow as pa
 from threadpoolctl import ThreadpoolController
 
 from duotrain.data.features import ValueBatch, prepare_rows
+from duotrain.data.readers.ordered_map import open_generator_pool
 from duotrain.data.readers.reader import read_values
 from duotrain.data.statistics import clear_untrained_categories
 from duotrain.errors import ConfigError
@@ -41,7 +41,7 @@ def iterate_scores(
     batches = read_values(job, data_path, has_labels=False, raw_names=id_names, column_forms=forms)
     libraries = ThreadpoolController()
     thread_count = min(get_core_count(), _MAX_THREAD_COUNT)
-    with ThreadPoolExecutor(thread_count) as pool:
+    with open_generator_pool(thread_count) as pool:
         for batch in batches:
             starts = range(0, len(batch), _SLICE_ROW_COUNT)
             slices = [batch[start : start + _SLICE_ROW_COUNT] for start in starts]

@@ -2,6 +2,7 @@
 
 import json
 import os
+import threading
 
 import msgspec
 import numpy as np
@@ -18,10 +19,11 @@ import torch
 from duotrain.config.job_file import parse_job
 from duotrain.config.run_rules import RunRules
 from duotrain.data.categories import CategoryEncoder
+from duotrain.data.readers import csv_rows, reader
 from duotrain.data.statistics import Statistics
 from duotrain.errors import ConfigError, DataError, StorageError
 from duotrain.inference.export import export_model
-from duotrain.inference.predict import predict_file
+from duotrain.inference.predict import iterate_scores, predict_file
 from duotrain.model_file import (
     FORMAT_VERSION,
     compute_model_digest,
@@ -186,6 +188,23 @@ def test_failed_prediction_changes_no_file(model_path, tmp_path):
     with pytest.raises(StorageError):
         export_model(model_path, data_path / "model.onnx")
     assert {path: path.read_bytes() for path in tmp_path.iterdir()} == contents
+
+
+def test_closing_suspended_scores_ends_the_threads_without_a_join(model_path, table, monkeypatch):
+    """After an error, the garbage collector can close them inside `Thread.start`."""
+    monkeypatch.setattr(reader, "_MAX_BATCH_ROW_COUNT", 64)
+    monkeypatch.setattr(csv_rows, "_BLOCK_BYTES", 4096)
+    pyarrow.csv.write_csv(table, data_path := model_path.with_name("in.csv"))
+    earlier_threads, joined_threads = set(threading.enumerate()), []
+    next(scores := iterate_scores(read_model(model_path), data_path))
+    threads = set(threading.enumerate()) - earlier_threads
+    with monkeypatch.context() as patch:
+        patch.setattr(threading.Thread, "join", lambda thread: joined_threads.append(thread))
+        scores.close()
+    assert threads
+    assert not threads.intersection(joined_threads)
+    for thread in threads:
+        thread.join()
 
 
 def replace_warm_start(job, path):

@@ -1,5 +1,6 @@
 """Runs a pool over a stream, with the results and the first error of a sequential loop."""
 
+import contextlib
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Executor, Future, ThreadPoolExecutor
@@ -10,6 +11,20 @@ import pyarrow as pa
 _Item = TypeVar("_Item")
 _Result = TypeVar("_Result")
 _MAX_THREAD_COUNT = 8
+
+
+@contextlib.contextmanager
+def open_generator_pool(thread_count: int) -> Iterator[Executor]:
+    """Yield a thread pool that a generator can hold across `yield`. Its exit joins no thread.
+
+    The garbage collector can close a suspended generator inside `Thread.start`, which holds a lock
+    that `Thread.join` needs.
+    """
+    pool = ThreadPoolExecutor(thread_count)
+    try:
+        yield pool
+    finally:
+        pool.shutdown(wait=False, cancel_futures=True)
 
 
 def map_in_order(
@@ -42,5 +57,5 @@ def map_in_threads(
 ) -> Iterator[_Result]:
     """Apply `map_in_order` to a `function` that spends its time in Arrow, without the GIL."""
     thread_count = min(pa.cpu_count(), _MAX_THREAD_COUNT)
-    with ThreadPoolExecutor(thread_count) as pool:
+    with open_generator_pool(thread_count) as pool:
         yield from map_in_order(pool, function, items, thread_count + 1)

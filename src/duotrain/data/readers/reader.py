@@ -24,6 +24,7 @@ from duotrain.data.readers.category_cells import CategoryDecoder
 from duotrain.data.readers.cells import CellBatch, decode_numbers, fold_name
 from duotrain.data.readers.csv_reader import read_csv_cells
 from duotrain.data.readers.date_formats import read_date_formats
+from duotrain.data.readers.ordered_map import open_generator_pool
 from duotrain.data.readers.parquet_reader import read_parquet_cells
 from duotrain.data.readers.split_hashes import Hashes, check_key_dates, hash_keys
 from duotrain.data.sources.files import (
@@ -102,10 +103,7 @@ class TableReader:
     def read_cells(
         self, signature: TableSignature | None = None
     ) -> Generator[CellBatch, None, None]:
-        """Yield non-empty batches. With a `signature`, each file that is opened must match it.
-
-        Closing the generator joins its threads, which can deadlock inside the garbage collector.
-        """
+        """Yield non-empty batches. With a `signature`, each file that is opened must match it."""
         batches = _read_cells(self._job, self._path, self._read_names, signature, self._has_labels)
         is_first = True
         for cells in _prefetch_cells(batches):
@@ -198,7 +196,7 @@ def _create_category_decoders(
 
 def _prefetch_cells(batches: Iterator[CellBatch]) -> Iterator[CellBatch]:
     """Read the next batch while the caller works on this one."""
-    with ThreadPoolExecutor(1) as pool:
+    with open_generator_pool(1) as pool:
         next_cells = pool.submit(next, batches, None)
         while (cells := next_cells.result()) is not None:
             next_cells = pool.submit(next, batches, None)
