@@ -29,6 +29,10 @@ _NO_MODEL_MESSAGE = (
     "no evidence names a model that a record of this run released; finish the run, and add a "
     "bank's state directory or its evidence of version 4"
 )
+_UNCONFIRMED_MODEL_MESSAGE = (
+    "release 0.1.0 did not store which record the banks' model is from; confirm the model with a "
+    "verification run and write the banks' evidence again, or check it with `duotrain verify`"
+)
 
 
 class _RunName(NamedTuple):
@@ -120,7 +124,9 @@ def audit_run(
         audit.model = msgspec.structs.replace(summaries[0], onnx_hash="")
     later_release = _describe_later_release(evidence, audit.model)
     if model_path is not None:
-        mismatch = describe_mismatch(model_path, summaries) if summaries else _NO_MODEL_MESSAGE
+        mismatch = (
+            describe_mismatch(model_path, summaries) if summaries else _describe_no_model(nodes)
+        )
         mismatch = later_release or mismatch
         audit.matches_model_file = mismatch is None
         findings += [Finding("model", mismatch)] if mismatch else []
@@ -246,6 +252,11 @@ def _check_rewind(nodes: Sequence[NodeEvidence], run: RunTable) -> list[Finding]
         for name, head_hash in outdated_nodes
         if head_hash not in current_hashes
     ][:1]
+
+
+def _describe_no_model(nodes: Sequence[AuditedNode]) -> str:
+    is_unconfirmed = any(x.statement.model and not x.statement.model.export_hash for x in nodes)
+    return _UNCONFIRMED_MODEL_MESSAGE if is_unconfirmed else _NO_MODEL_MESSAGE
 
 
 def _describe_later_release(

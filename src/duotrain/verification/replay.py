@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, NamedTuple
 
+from duotrain.compatibility.plain_validation import is_plain_form_of_metric
 from duotrain.config.job import Job
 from duotrain.config.job_file import get_job_hash
 from duotrain.inspection.formatting import format_names
@@ -60,7 +61,12 @@ class Outputs(NamedTuple):
         if self.has_stopped and not replayed.has_stopped:
             return f"the run stopped early at step {model.step}, and the replay does not"
         metrics = replayed.validation
-        if names := [name for name, value in self.validation.items() if metrics.get(name) != value]:
+        if names := [
+            name
+            for name, value in self.validation.items()
+            if metrics.get(name) != value
+            and not is_plain_form_of_metric(expected.job, name, value, metrics.get(name))
+        ]:
             return f"the validation's {format_names(names)} differ from the replay's"
         return None
 

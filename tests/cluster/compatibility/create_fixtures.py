@@ -23,8 +23,14 @@ from pathlib import Path
 from unittest import mock
 
 import pyarrow as pa
-from archives import extract_run
-from cluster_harness import create_table, create_workspace, run_cli, wait_until, write_job
+from cluster_harness import (
+    Workspace,
+    create_table,
+    create_workspace,
+    run_cli,
+    wait_until,
+    write_job,
+)
 from data_fixtures import load_rows
 
 from duotrain import api
@@ -325,9 +331,11 @@ def create_run_fixture(directory, output_directory, name):
 
 
 def create_continued_fixture(directory, output_directory):
-    """Finish a run that 2c5c32f began."""
-    workspace = extract_run("2c5c32f/server_only", directory)
-    workspace.run_cluster()
+    """Finish a run that 2c5c32f began. archives.py imports modules that earlier releases lack."""
+    shutil.unpack_archive(Path(__file__).parent / "2c5c32f/server_only.tar.xz", directory)
+    for path in (directory / "run" / "identities").iterdir():
+        run_cli("keygen", path.name, "--identity", path, "--rotate").check_returncode()
+    Workspace(directory / "job.toml", directory / "data", directory / "run").run_cluster()
     for path in list(directory.rglob("node.log")):
         path.unlink()
     write_archive(directory, output_directory / "continued.tar.xz")

@@ -15,10 +15,12 @@ from duotrain.config.job_file import get_job_hash, load_job
 from duotrain.config.run_rules import RunRules
 from duotrain.data.preparation.cache import get_cache_path
 from duotrain.launcher.supervisor import NodeFailedError
+from duotrain.model_file import MODEL_FILE_NAME
 from duotrain.nn.pytorch.module_fingerprint import list_factories
 from duotrain.reference.fixed_point import run_reference
 from duotrain.report.page import write_report_page
 from duotrain.training.silo_rows.silo_profile import read_silo_profile
+from duotrain.verification.replay import read_outputs
 from support.cluster_harness import run_cli
 from support.data_fixtures import load_rows
 
@@ -174,6 +176,41 @@ def test_stored_evidence_passes_the_audit(name, tmp_path):
     assert result.is_passing
     assert (result.chain_count, result.committed_step) == (2, RUNS[name]["stop_step"])
     assert result.fingerprint_count > result.committed_step
+
+
+@pytest.mark.cluster
+def test_verification_run_confirms_a_private_model_that_banks_validated_from_logits(tmp_path):
+    workspace = extract_run("6bd944d/server_only_finished", tmp_path)
+    run_directory = workspace.run_directory
+    audit_arguments = (
+        "audit",
+        "--run-dir",
+        run_directory,
+        "--model",
+        run_directory / MODEL_FILE_NAME,
+    )
+    audit = run_cli(*audit_arguments)
+    assert audit.returncode == 2
+    assert "confirm the model with a verification run" in audit.stdout
+    verification = run_cli("verify", *workspace.get_arguments(), "--distributed")
+    assert verification.returncode == 0, verification.stderr
+    audit = run_cli(*audit_arguments, "--require-verification")
+    assert audit.returncode == 0, audit.stdout
+
+
+@pytest.mark.parametrize(
+    ("release", "error", "is_accepted"),
+    [("6bd944d", 1e-7, True), ("6bd944d", 1e-5, False), ("d26514a", 1e-12, False)],
+)
+def test_only_metrics_of_the_first_release_may_differ_from_a_replay(
+    release, error, is_accepted, tmp_path
+):
+    replayed = read_outputs(
+        extract_run(f"{release}/server_only_finished", tmp_path).run_directory, False
+    )
+    stored = replayed._replace(validation={"loss": replayed.validation["loss"] + error})
+    expected = None if is_accepted else "the validation's loss differ from the replay's"
+    assert stored.describe_difference(replayed) == expected
 
 
 def test_stored_profile_opens_and_appears_in_the_report(tmp_path):
