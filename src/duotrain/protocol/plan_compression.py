@@ -125,7 +125,7 @@ class PlanDeriver:
             counts = planned
         row_counts = tuple(counts.tolist())
         participants = tuple(np.flatnonzero(counts).tolist())
-        next_debts = tuple(layout.get_next_debts(step, debts, row_counts))
+        next_debts = tuple(layout.get_next_debts(step, debts, counts))
         digest = blake3(msgspec.msgpack.encode((debts, row_counts))).digest(_DIGEST_BYTES)
         return _StepPlan(step, debts, late_silos, row_counts, participants, next_debts, digest)
 

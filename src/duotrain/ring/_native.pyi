@@ -145,6 +145,13 @@ def draw_row_uniforms(key: int, row_indexes: Words, width: int, /) -> Floats:
 def permute_indexes(key: int, positions: Words, size: int, /) -> Words:
     """Return the images of `positions` under the permutation of range(size) that `key` selects."""
 
+def apportion_rows(capacities: Words, row_count: int, /) -> Words:
+    """Split `row_count` in proportion to `capacities` by the Sainte-Laguë method.
+
+    Unlike largest remainders, it gives the same result when a silo that gets nothing is removed.
+    Ties go to the lower silo index.
+    """
+
 def finish_linear(
     products: Words, bias: Words | None, bias_shift: int, shift: int, has_relu: bool, /
 ) -> NDArray[np.bool] | None:

@@ -10,6 +10,7 @@ import os
 
 from duotrain.errors import ConfigError
 from duotrain.ring._native import (
+    apportion_rows,
     compute_group_tables,
     compute_leaf_tables,
     convert_bits,
@@ -39,6 +40,7 @@ from duotrain.ring._native import (
 )
 
 __all__ = [
+    "apportion_rows",
     "compute_group_tables",
     "compute_leaf_tables",
     "convert_bits",

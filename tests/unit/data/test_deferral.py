@@ -3,13 +3,14 @@ from unittest import mock
 
 import numpy as np
 import pytest
-from hypothesis import given
+from hypothesis import assume, given
 from hypothesis import strategies as st
 
 from duotrain.data.batching.batches import BatchStream
 from duotrain.data.batching.deferral import check_plan, plan_step
 from duotrain.data.synthetic.generator import divide_rows
 from duotrain.errors import HaltError
+from duotrain.ring.kernels import apportion_rows
 from support.data_fixtures import create_job
 
 BANK_SIZES = divide_rows(14, 2_000_000)
@@ -170,3 +171,24 @@ def test_dominated_batch_of_protocol_version_1_is_only_replayed():
         check_plan(stream, 1, NO_DEBTS, counts)
     with pytest.raises(HaltError, match="not one that the job allows"):
         check_plan(stream, 1, NO_DEBTS, counts[::-1], is_logged=True)
+
+
+@given(
+    capacities=st.lists(st.sampled_from([0, 1, 1, 2, 3, 5, 9, 15, 400]), min_size=1, max_size=40),
+    fraction=st.floats(0, 1),
+)
+def test_rows_are_apportioned_by_priority_and_then_by_silo_index(capacities, fraction):
+    assume(any(capacities))
+    row_count = max(1, round(fraction * sum(capacities)))
+    rows = [((rank + 0.5) / n, index) for index, n in enumerate(capacities) for rank in range(n)]
+    indexes = [index for _, index in sorted(rows)[:row_count]]
+    expected = np.bincount(indexes, minlength=len(capacities))
+    assert apportion_rows(np.array(capacities), row_count).tolist() == expected.tolist()
+
+
+@pytest.mark.parametrize(
+    ("capacities", "row_count"), [([2, -1], 1), ([2**31], 1), ([2, 3], 6), ([2, 3], 0), ([], 1)]
+)
+def test_apportionment_refuses_invalid_arguments(capacities, row_count):
+    with pytest.raises(ValueError, match="must be in"):
+        apportion_rows(np.array(capacities, np.int64), row_count)

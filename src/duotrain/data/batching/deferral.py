@@ -24,6 +24,7 @@ from numpy.typing import NDArray
 from duotrain.config.job import TrainingSpec
 from duotrain.data.batching.batches import BatchStream
 from duotrain.errors import HaltError
+from duotrain.ring.kernels import apportion_rows
 from duotrain.ring.types import Words
 
 # Extra rows per step, as multiples of a silo's average count.
@@ -127,8 +128,8 @@ def _compute_repayment(stream: BatchStream, step: int, debts: Words) -> Words:
         return wait_counts
     stages, _ = _get_stages(stream, step, debts)
     # Reached only when the silos that are ahead are about to run out of steps to fall back in.
-    stages.append(np.maximum(stages[-1], wait_counts + debts))
-    counts = _fill_batch(stages, stream.job.training.batch_size)
+    last_stage = np.maximum(stages[-1], wait_counts + debts)
+    counts = _fill_batch([*stages, last_stage], stream.job.training.batch_size)
     if counts is None:
         raise HaltError(
             f"the debts before step {step} cannot come from valid plans; check the step log"
@@ -151,7 +152,7 @@ def _plan_deferral(
     if _requires_mixing(training) and base_counts[is_late].sum() < MIN_MOVED_ROW_COUNT:
         index = kept_counts.argmax()
         half_count = (max(kept_counts[index], wait_counts[index]) + 1) // 2
-        kept_counts[index] -= np.clip(kept_counts[index] - half_count, 0, MIN_MOVED_ROW_COUNT)
+        kept_counts[index] -= min(max(0, kept_counts[index] - half_count), MIN_MOVED_ROW_COUNT)
         max_counts[index] = kept_counts[index]
     counts = _fill_deferred_batch(stream, step, debts, [kept_counts, max_counts], is_late)
     if counts is None or not _requires_mixing(training):
@@ -197,11 +198,21 @@ def _fill_deferred_batch(
 
 
 def _get_stages(stream: BatchStream, step: int, debts: Words) -> tuple[list[Words], Words]:
-    """Return growing row counts in order of preference, and the most that the invariant allows."""
+    """Return growing row counts in order of preference, and the most that the invariant allows.
+
+    Do not modify the result.
+    """
+    return _compute_stages(stream, step, debts.tobytes())
+
+
+@functools.lru_cache(maxsize=4)
+def _compute_stages(stream: BatchStream, step: int, debt_bytes: bytes) -> tuple[list[Words], Words]:
+    debts = np.frombuffer(debt_bytes, np.int64)
     wait_counts, horizon = stream.get_wait_counts(step), _get_horizon(stream, step)
     available_counts = wait_counts + debts + stream.sum_half_counts(step + 1, horizon)
-    reduced_counts = wait_counts - np.clip(-debts, 0, wait_counts // 2)
-    repayment_counts = reduced_counts + np.clip(debts, 0, _get_extra_rows(stream, REPAYMENT_RATE))
+    reduced_counts = wait_counts + np.maximum(np.minimum(debts, 0), -(wait_counts // 2))
+    repayment_limits = _get_extra_rows(stream, REPAYMENT_RATE)
+    repayment_counts = reduced_counts + np.minimum(np.maximum(debts, 0), repayment_limits)
     unreduced_counts = np.maximum(repayment_counts, np.minimum(wait_counts, available_counts))
     return [reduced_counts, repayment_counts, unreduced_counts], available_counts
 
@@ -227,28 +238,11 @@ def _get_extra_rows(stream: BatchStream, rate: float) -> Words:
 
 def _fill_batch(stages: list[Words], batch_size: int) -> Words | None:
     """Return counts between the two consecutive stages whose sums enclose `batch_size`."""
-    previous = np.zeros_like(stages[0])
+    previous: Words | int = 0
+    missing_count = batch_size
     for stage in stages:
-        if stage.sum() >= batch_size:
+        if (row_count := int(stage.sum())) >= batch_size:
             capacities = np.minimum(stage - previous, batch_size)
-            return previous + _apportion_rows(capacities, batch_size - int(previous.sum()))
-        previous = stage
+            return previous + apportion_rows(capacities, missing_count)
+        previous, missing_count = stage, batch_size - row_count
     return None
-
-
-def _apportion_rows(capacities: Words, row_count: int) -> Words:
-    """Split `row_count` in proportion to `capacities` by the Sainte-Laguë method.
-
-    Unlike largest remainders, it gives the same result when a silo that gets nothing is removed.
-    Ties go to the lower silo index.
-    """
-    # At least row_count priorities are below this, because each silo rounds off at most 0.5.
-    max_priority = (row_count + 1 + np.count_nonzero(capacities) / 2) / capacities.sum()
-    counts = np.minimum(capacities, (capacities * max_priority + 0.5).astype(np.int64))
-    silo_indexes = np.repeat(np.arange(len(capacities)), counts)
-    ranks = np.arange(len(silo_indexes)) - (np.cumsum(counts) - counts)[silo_indexes]
-    priorities = (ranks + 0.5) / capacities[silo_indexes]
-    threshold = np.partition(priorities, row_count - 1)[row_count - 1]
-    is_taken = priorities < threshold
-    is_taken[np.flatnonzero(priorities == threshold)[: row_count - is_taken.sum()]] = True
-    return np.bincount(silo_indexes[is_taken], minlength=len(capacities))

@@ -2,6 +2,8 @@
  * ../_native.pyi documents the functions.
  */
 #include "bindings.h"
+
+#include "apportionment.h"
 #include "comparison_bindings.h"
 #include "lookup_bindings.h"
 #include "rectangle_bindings.h"
@@ -292,6 +294,7 @@ static PyMethodDef methods[] = {
     {"hash_words", hash_words, METH_VARARGS, NULL},
     {"draw_row_uniforms", draw_row_uniforms, METH_VARARGS, NULL},
     {"permute_indexes", permute_indexes, METH_VARARGS, NULL},
+    {"apportion_rows", apportion_rows, METH_VARARGS, NULL},
     {"list_instruction_sets", list_instruction_sets, METH_NOARGS, NULL},
     {"get_instruction_set", get_instruction_set, METH_NOARGS, NULL},
     {"set_instruction_set", set_instruction_set, METH_VARARGS, NULL},

@@ -1,5 +1,6 @@
 """What every party derives from the job and the silos' table sizes."""
 
+import functools
 from collections.abc import Sequence
 
 import numpy as np
@@ -40,14 +41,17 @@ class RunLayout:
         ]
 
     def expand_debts(self, debts: Sequence[int]) -> Words:
-        """Records and attempts leave debts empty when all are zero."""
-        return np.array(debts, np.int64) if debts else np.zeros(len(self.routes), np.int64)
+        """Records and attempts leave debts empty when all are zero. The result is read-only."""
+        return _convert_debts(tuple(debts) or (0,) * len(self.routes))
 
     def get_base_counts(self, step: int, debts: Sequence[int]) -> list[int]:
         """Return the step's plan for when no silo is late."""
-        return list(plan_repayment(self.stream, step, self.expand_debts(debts)).tolist())
+        counts: list[int] = plan_repayment(self.stream, step, self.expand_debts(debts)).tolist()
+        return counts
 
-    def get_next_debts(self, step: int, debts: Sequence[int], counts: Sequence[int]) -> list[int]:
+    def get_next_debts(
+        self, step: int, debts: Sequence[int], counts: Sequence[int] | Words
+    ) -> list[int]:
         if self.job.training.straggler_policy == "wait":
             return []
         next_debts = self.expand_debts(debts) + self.stream.get_wait_counts(step) - counts
@@ -58,7 +62,7 @@ class RunLayout:
     ) -> None:
         """Raise HaltError unless the job allows these row counts for the step; see `check_plan`."""
         policy, batch_size = self.job.training.straggler_policy, self.job.training.batch_size
-        if policy == "defer" and all(0 <= count <= batch_size for count in counts):
+        if policy == "defer" and counts and 0 <= min(counts) <= max(counts) <= batch_size:
             plan = np.array(counts, np.int64)
             check_plan(self.stream, step, self.expand_debts(debts), plan, is_logged)
         elif debts or self.stream.get_wait_counts(step).tolist() != list(counts):
@@ -66,3 +70,11 @@ class RunLayout:
                 f"the plan of step {step} differs from the job's batch order; "
                 "check that every party has the same duotrain release and warm-start file"
             )
+
+
+@functools.lru_cache(maxsize=4)
+def _convert_debts(debts: tuple[int, ...]) -> Words:
+    """A silo derives, checks and admits each plan, all with the same debts."""
+    array = np.array(debts, np.int64)
+    array.flags.writeable = False
+    return array
