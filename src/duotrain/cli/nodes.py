@@ -364,6 +364,7 @@ def _run_node(options: NodeOptions, role: str, run: Callable[[Monitor], Awaitabl
         SERVER_STATUS_INTERVAL_SECONDS if role in SERVER_ROLES else status_interval_seconds,
         options.consortium_path,
         options.identity.directory,
+        options.consortium.run.rewind_count,
     )
 
     async def run_with_monitor() -> None:

@@ -96,6 +96,7 @@ class _ProcessInfo:
     total_steps: int
     consortium_path: str
     identity_path: str
+    rewind_count: int
     started_at: float
     child_process_ids: list[int]
 
@@ -138,6 +139,7 @@ class Monitor:
         write_interval_seconds: float = 0.1,
         consortium_path: Path | None = None,
         identity_path: Path | None = None,
+        rewind_count: int = 0,
     ) -> None:
         self.party_name = party_name
         self.role = role
@@ -149,6 +151,7 @@ class Monitor:
             total_steps,
             encode_relative_path(consortium_path, state_directory),
             encode_relative_path(identity_path, state_directory),
+            rewind_count,
             started_at=time.time(),
             child_process_ids=[],
         )
@@ -185,7 +188,8 @@ class Monitor:
             resources.callback(DirectoryLock(self.state_directory).release)
             remove_abandoned_files(self.state_directory)
             if previous_status := read_node_status(self.state_directory):
-                self._progress.step = previous_status.committed_step
+                if previous_status.rewind_count == self._process_info.rewind_count:
+                    self._progress.step = previous_status.committed_step
                 self._dropped_attempt_count = previous_status.dropped_attempt_count
             self.record_event("start", process_id=os.getpid())
             thread = self._writer.start_thread(self._record_long_wait)
@@ -343,6 +347,7 @@ class Monitor:
             state=state,
             detail=detail,
             committed_step=self.committed_step,
+            rewind_count=self._process_info.rewind_count,
             total_steps=self._process_info.total_steps,
             steps_per_minute=self._progress.compute_steps_per_minute(has_ended, time.monotonic()),
             waiting_since={

@@ -51,6 +51,8 @@ class NodeStatus(msgspec.Struct, kw_only=True):
     state: State
     detail: str
     committed_step: int
+    rewind_count: int = 0
+    """That of the node's run table. A later rewind may have abandoned committed_step."""
     total_steps: int
     steps_per_minute: float
     waiting_since: dict[str, float]

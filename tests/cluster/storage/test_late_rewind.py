@@ -4,6 +4,7 @@ import shutil
 
 import pytest
 
+from duotrain.monitoring.status_files import read_node_status
 from support.cluster_harness import create_workspace
 from support.fault_injection import runner
 from support.release_harness import back_up_servers, expect_halt, rewind_run, train_until_step
@@ -37,3 +38,23 @@ def test_approval_covers_the_first_loss_and_not_a_second(tmp_path):
         shutil.rmtree(helper_directory)
         replace_directory(orchestrator_directory, tmp_path / "orchestrator-backup")
         assert "The servers lack record" in expect_halt(run, None, "helper")
+
+
+def test_silo_reports_no_abandoned_step_after_the_approval(tmp_path):
+    with runner.create_run(create_workspace(tmp_path, (200, 100), {})) as run:
+        name = run.silo_names[0]
+
+        def read_silo_status():
+            return read_node_status(run.get_state_directory(name))
+
+        train_until_step(run, 2)
+        back_up_servers(run)
+        run.start_nodes(*run.nodes)
+        run.advance_to(6)
+        run.wait_until(lambda: read_silo_status().committed_step == 6, "status of step 6")
+        run.stop_nodes(*run.nodes)
+        rewind_run(run)
+        process_id = read_silo_status().process_id
+        run.start_nodes(name)
+        run.wait_until(lambda: read_silo_status().process_id != process_id, "new status")
+        assert read_silo_status().committed_step == 0
