@@ -11,12 +11,13 @@ from pathlib import Path
 from checker import checks
 from checker.collector import collect_host
 from checker.deployment import Deployment, Options, prepare_deployment
-from checker.faults import ACTIONS, inject_fault
+from checker.faults import ACTIONS, inject_fault, inject_random_faults
 from checker.history import History
 from checker.loopback import draw_faults, run_loopback
 from checker.misconfigurations import MISCONFIGURATIONS
 from checker.recorder import record_host
 from checker.records import CheckerError, RecordWriter, read_entries
+from checker.scenarios import SCENARIOS, run_scenario
 
 PRINTED_MESSAGE_COUNT = 8
 
@@ -35,7 +36,7 @@ def run_host(arguments):
         signal.signal(signal_number, lambda *_: stop_event.set())
     deployment = Deployment(arguments.deployment)
     host_arguments = (deployment, arguments.host, arguments.state_dir, arguments.record_dir)
-    record_host(*host_arguments, stop_event, arguments.timeout)
+    record_host(*host_arguments, stop_event, arguments.timeout, {})
     if not stop_event.is_set():
         collect_host(*host_arguments)
         print(f"collected {arguments.host}")
@@ -61,6 +62,14 @@ def run_fault(arguments):
         raise CheckerError(f"node {node.name} is not running")
 
 
+def run_random_faults(arguments):
+    """Inject seeded faults into this host's nodes, until one of them reports --last-step."""
+    deployment = Deployment(arguments.deployment)
+    writer = RecordWriter(arguments.record_dir, arguments.host)
+    schedule = (arguments.seed, arguments.mean_gap, arguments.last_step)
+    inject_random_faults(deployment, arguments.state_dir, writer, *schedule)
+
+
 def run_note(arguments):
     """Record a fault that no recorder can observe, such as a partition."""
     RecordWriter(arguments.record_dir, "notes").append_entry(
@@ -77,6 +86,17 @@ def run_all_hosts(arguments):
     deployment = Deployment(arguments.deployment)
     faults = draw_faults(deployment, arguments.seed, arguments.faults)
     run_loopback(deployment, arguments.directory, faults, arguments.timeout)
+
+
+def run_named_scenario(arguments):
+    """Prepare, run and check one seeded scenario on this machine."""
+    if (arguments.name.startswith("upgrade")) != bool(arguments.earlier_python):
+        raise CheckerError("pass --earlier-python for the `upgrade` scenarios, and only for them")
+    options = {"base_port": arguments.base_port, "earlier_python": arguments.earlier_python}
+    run_scenario(arguments.name, arguments.directory, arguments.seed, arguments.timeout, **options)
+    arguments.deployment = arguments.directory / "deployment"
+    arguments.records = [arguments.directory / "records"]
+    return run_check(arguments)
 
 
 def run_check(arguments):
@@ -99,6 +119,13 @@ def split_hosts(text):
     return text.split(",")
 
 
+def add_limit_options(add_argument):
+    add_argument("--clock-skew", type=float, default=checks.Limits.clock_skew_seconds)
+    add_argument("--recovery-limit", type=float, default=checks.Limits.recovery_seconds)
+    add_argument("--naming-limit", type=float, default=checks.Limits.naming_seconds)
+    add_argument("--ignore-timing", action="store_true")
+
+
 def create_parser():
     parser = argparse.ArgumentParser("python -m checker", description="See checker/README.md.")
     subparsers = parser.add_subparsers(required=True)
@@ -106,7 +133,7 @@ def create_parser():
     def add_command(name, function, is_per_host=False):
         command = subparsers.add_parser(name, help=function.__doc__, description=function.__doc__)
         command.set_defaults(function=function)
-        if name != "note":
+        if name not in ("note", "scenario"):
             command.add_argument("deployment", type=Path)
         if is_per_host:
             command.add_argument("--host", required=True)
@@ -129,6 +156,10 @@ def create_parser():
     add_argument("action", choices=ACTIONS + MISCONFIGURATIONS)
     add_argument("node")
     add_argument("--seconds", type=float, default=0)
+    add_argument = add_command("random-faults", run_random_faults, is_per_host=True)
+    add_argument("--seed", default="0")
+    add_argument("--mean-gap", type=float, default=20)
+    add_argument("--last-step", type=int, required=True)
     add_argument = add_command("note", run_note)
     add_argument("--record-dir", type=Path, required=True)
     add_argument("--hosts", type=split_hosts, required=True)
@@ -142,10 +173,15 @@ def create_parser():
     add_argument("--timeout", type=float, default=600)
     add_argument = add_command("check", run_check)
     add_argument("records", type=Path, nargs="+")
-    add_argument("--clock-skew", type=float, default=checks.Limits.clock_skew_seconds)
-    add_argument("--recovery-limit", type=float, default=checks.Limits.recovery_seconds)
-    add_argument("--naming-limit", type=float, default=checks.Limits.naming_seconds)
-    add_argument("--ignore-timing", action="store_true")
+    add_limit_options(add_argument)
+    add_argument = add_command("scenario", run_named_scenario)
+    add_argument("name", choices=SCENARIOS)
+    add_argument("directory", type=Path)
+    add_argument("--seed", type=int, default=0)
+    add_argument("--timeout", type=float, default=600)
+    add_argument("--base-port", type=int, default=Options.base_port)
+    add_argument("--earlier-python", default="")
+    add_limit_options(add_argument)
     return parser
 
 

@@ -9,7 +9,7 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from checker import consent_checks, product
+from checker import consent_checks, product, recovery_checks
 from checker.deployment import SERVERS
 
 SERVER_LIMIT_BYTES = 2 * 10**9
@@ -20,6 +20,9 @@ HEARTBEAT_TIMEOUT_SECONDS = 6
 FAILOVER_STEP_COUNT = 5
 # A silo that is ready may still be replaying the log, and cannot serve until it has.
 CATCH_UP_SECONDS = 10
+MAX_STREAMED_STEP_COUNT = 256
+MIN_GROWTH_STEP_COUNT = 2_000
+MAX_GROWTH_BYTES = 16 * 2**20
 EVENT_FIELDS = {
     "start": {"process_id"},
     "state": {"state", "step", "detail"},
@@ -32,6 +35,7 @@ EVENT_FIELDS = {
     "warning": {"reason"},
     "recovery": {"action", "detail"},
     "membership": {"version", "excluded"},
+    "certificate_reload": set(),
 }
 
 
@@ -44,23 +48,26 @@ class Limits:
 
 def check_completeness(history, limits):
     """Missing evidence is a failure, so that no other check passes on an empty record."""
-    if len(history.log) != history.training["steps"]:
-        yield f"the log has {len(history.log)} of {history.training['steps']} steps"
+    if len(history.log) != history.last_step:
+        yield f"the log has {len(history.log)} of {history.last_step} steps"
     for name, node in history.deployment.nodes.items():
-        kinds = {"silo": ["result", "model", "evidence", "fingerprints"], "worker": ["scan"]}.get(
+        if name in history.stale_standbys:
+            continue
+        kinds = {"silo": ["result", "evidence", "fingerprints"], "worker": ["scan"]}.get(
             node.role, ["final_log", "replay", "scan", "evidence", "fingerprints"]
         )
         for kind in ["events", "files", *kinds]:
             if not history.get_node_entries(kind, name):
                 yield f"{name} has no `{kind}` entry"
-        exits = history.get_node_entries("exit", name)
-        if not exits or not exits[-1]["is_finished"]:
+        if node.role == "silo" and all(entry["node"] != name for entry in history.models):
+            yield f"{name} has no `model` entry"
+        if not history.has_finished(name):
             yield f"{name} did not finish by itself"
 
 
 def check_exit_statuses(history, limits):
     for entry in history.entries["exit"]:
-        if entry["exit_status"] not in (0, -9, -15):
+        if entry["exit_status"] not in (0, -9, -15) and not recovery_checks.is_halt(history, entry):
             yield f"{entry['node']} exited with status {entry['exit_status']}: {entry['message']}"
     for entry in consent_checks.find_misconfigurations(history, "busy_port"):
         if entry["exit_status"] != TRANSIENT_ERROR_STATUS or not entry["message"].startswith(
@@ -82,7 +89,7 @@ def check_reported_steps(history, limits):
             yield f"{node} reported step {step} at {time}, which was not committed then"
     for entry in history.entries["health"] + history.entries["result"]:
         if entry.get("head"):
-            index, record_hash = entry["head"]
+            index, record_hash, *_ = entry["head"]
             if index >= len(history.chain) or history.chain[index][1] != record_hash:
                 yield f"record {index}, which {entry['node']} saw, was lost or changed"
 
@@ -152,7 +159,7 @@ def check_records(history, limits):
         "export": history.training.get("export_interval"),
     }
     for server, entry in history.final_logs.items():
-        steps = [content[2:] for content in entry["contents"] if content[0] == "step"]
+        steps = [content[2:4] for content in entry["contents"] if content[0] == "step"]
         for (counts, stored_debts), row, debt in zip(steps, history.log, debts, strict=False):
             if counts != row[3] or stored_debts != (debt.tolist() if debt.any() else []):
                 yield f"{server} stored counts {counts} and debts {stored_debts} for step {row[0]}"
@@ -166,19 +173,22 @@ def check_records(history, limits):
 
 
 def check_files(history, limits):
-    expected_end = [*history.chain[-1][:2], True] if history.chain else None
+    is_final = history.last_step == history.training["steps"]
+    expected_end = [*history.chain[-1][:2], is_final] if history.chain else None
     for node, entry in history.get_latest_entries("files").items():
-        if entry["run_end"] != expected_end:
+        # Only the active orchestrator has to store an end after which the run can resume.
+        is_optional = node in history.stale_standbys or not is_final
+        if entry["run_end"] != expected_end and (entry["run_end"] or not is_optional):
             yield f"finished.v1 of {node} holds {entry['run_end']}; expected {expected_end}"
         if modes := set(entry["private_modes"]) - {0o600}:
             yield f"{node} has a snapshot or profile with mode {min(modes):o}; expected 600"
         if names := entry["undocumented_names"]:
             yield f"{node} has the undocumented files {names}"
     for event in history.events:
-        documented = EVENT_FIELDS.get(event["event"], set())
-        if not documented or set(event) - documented - {"time", "event", "node"}:
+        documented = EVENT_FIELDS.get(event["event"])
+        if documented is None or set(event) - documented - {"time", "event", "node"}:
             yield f"{event['node']} logged an undocumented `{event['event']}` with {sorted(event)}"
-        if event["event"] == "warning":
+        if event["event"] == "warning" and not recovery_checks.is_overflow(event):
             yield f"{event['node']} released an incomplete result: {event['reason']}"
 
 
@@ -186,6 +196,10 @@ def check_agreement(history, limits):
     contents = [([r[:4] for r in e["rows"]], e["chain"]) for e in history.final_logs.values()]
     if any(content != contents[0] for content in contents):
         yield "the servers' logs differ"
+    for entry in history.stale_logs:
+        rows = [row[:4] for row in entry["rows"]]
+        if rows != [row[:4] for row in history.log[: len(rows)]]:
+            yield f"the log of {entry['node']} is not a prefix of the final log"
 
 
 def check_batches(history, limits):
@@ -234,7 +248,7 @@ def check_deferral(history, limits):
 
 
 def check_absences(history, limits):
-    """Only the step whose contributions were already sent can commit without a party."""
+    """Only the steps whose contributions were already sent can commit without a party."""
     skew = limits.clock_skew_seconds
     for party, start, end in history.find_absences():
         steps = [
@@ -243,11 +257,18 @@ def check_absences(history, limits):
             if start + skew < history.commit_times[step] < end - skew
             and (party in SERVERS or counts[history.silos.index(party)])
         ]
-        if len(steps) > 1:
+        is_streamed = party in history.silos and not history.deployment.count_silo_parameters()
+        if len(steps) > (MAX_STREAMED_STEP_COUNT if is_streamed else 1):
             yield f"steps {steps[:5]} committed while {party} was absent from {start} to {end}"
         for outage in history.find_outages(start, end) if party in history.silos else []:
             if outage.cause == "restart" and is_sole_coordinator(history, outage.node):
                 commit_time = history.find_next_commit_time(outage.end)
+                serving = history.find_state_events(
+                    outage.node, ("training", "waiting"), outage.end
+                )
+                if serving and commit_time < serving[0]["time"]:
+                    # The servers have confirmed a record that the orchestrator had already decided.
+                    commit_time = history.find_next_commit_time(commit_time)
                 is_awaited = not history.was_deferred_before(party, commit_time)
                 if is_awaited and start + skew < outage.end and commit_time < end - skew:
                     yield f"{outage.node} restarted and committed at {commit_time} without {party}"
@@ -294,6 +315,22 @@ def check_resources(history, limits):
             is_server = history.deployment.nodes[entry["node"]].party in SERVERS
             if is_server and entry[key] > SERVER_LIMIT_BYTES:
                 yield f"{entry['node']} has {key} {entry[key]}"
+
+
+def check_memory_growth(history, limits):
+    """In a server process's last quarter, its memory returns to the peak of its first half."""
+    for name, node in history.deployment.nodes.items():
+        times = [entry["time"] for entry in history.get_node_entries("start", name)]
+        metrics = history.get_node_entries("metrics", name) if node.party in SERVERS else []
+        for start, end in itertools.pairwise([*times, math.inf]):
+            samples = [e for e in metrics if start < e["time"] < end and e["committed_step"]]
+            steps = np.array([entry["committed_step"] for entry in samples])
+            if samples and np.ptp(steps) >= MIN_GROWTH_STEP_COUNT:
+                sizes = np.array([entry["resident_bytes"] for entry in samples])
+                progress = (steps - steps.min()) / np.ptp(steps)
+                growth = sizes[progress > 0.75].min() - sizes[progress < 0.5].max()
+                if growth > MAX_GROWTH_BYTES:
+                    yield f"{name} grew by {growth} bytes after half of {np.ptp(steps)} steps"
 
 
 def check_states(history, limits):
@@ -445,12 +482,16 @@ def measure_history(history, limits):
     other_seconds = [seconds for seconds, outage in recoveries if outage.cause != "restart"]
     failovers = [gap for _, gap, is_partial in find_failover_gaps(history) if not is_partial]
     schedule = history.deployment.schedule["row_counts"]
+    operations = {entry["time"]: entry for entry in history.entries["operation"]}
     return {
         "committed_steps": len(history.log),
         "steps_off_schedule": sum(a[3] != b for a, b in zip(history.log, schedule, strict=False)),
         "deferred_plans": sum(map(len, consent_checks.collect_deferred_plans(history).values())),
         "healthy_deferrals": len(list(find_healthy_deferrals(history, limits))),
         "faults": dict(Counter(entry["action"] for entry in history.entries["fault"])),
+        "operations": dict(Counter(entry["action"] for entry in operations.values())),
+        "overflows": sum(map(recovery_checks.is_overflow, history.events)),
+        "models": len(history.models),
         "restarts": len(history.entries["start"]) - len(history.deployment.nodes),
         "aborts": sum(event["event"] == "abort" for event in history.events),
         "recovery_actions": dict(Counter(e["action"] for e in history.events if "action" in e)),
@@ -486,7 +527,10 @@ CHECKS = (
     consent_checks.check_consent,
     consent_checks.check_attempts,
     consent_checks.check_privacy_bounds,
+    recovery_checks.check_rewinds,
+    recovery_checks.check_narrow_sums,
     check_resources,
+    check_memory_growth,
     check_states,
     *TIMING_CHECKS,
 )

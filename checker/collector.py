@@ -26,8 +26,10 @@ def collect_host(deployment, host, state_root, record_directory):
     for node in nodes:
         state_directory = files[node.name].state_directory
         collect_files(node, files[node.name], writer)
-        if node.role != "worker" and (text := product.create_evidence(state_directory)):
-            writer.append_entry("evidence", node=node.name, text=text)
+        if node.role != "worker":
+            text, error = product.create_evidence(state_directory)
+            kind = "evidence" if text else "evidence_error"
+            writer.append_entry(kind, node=node.name, text=text or error)
         if node.role in SERVERS:
             secret_arrays = collect_server(deployment, node, state_directory, writer)
         elif node.role == "silo" and (state_directory / "result.json").exists():
@@ -40,7 +42,9 @@ def collect_host(deployment, host, state_root, record_directory):
         identities = (deployment.directory / "identities" / server for server in SERVERS)
         scanner = leaks.LeakScanner(secret_arrays, map(product.read_storage_key, identities))
         for node in server_nodes:
-            paths = [path for path in files[node.name].state_directory.rglob("*") if path.is_file()]
+            # A backup has payloads of steps, which the end of the run prunes.
+            directories = (files[node.name].state_directory, files[node.name].backup_directory)
+            paths = [path for root in directories for path in root.rglob("*") if path.is_file()]
             paths += files[node.name].directory.glob("output.log")
             findings = [finding for path in paths for finding in scanner.scan_file(path)]
             size_bytes = sum(path.stat().st_size for path in paths)

@@ -32,11 +32,17 @@ def lacks_consent(entry):
 
 def check_consent(history, limits):
     """P6: no silo has an early model, and a gradient is released only with every consent."""
-    last_step, interval = history.training["steps"], history.training.get("export_interval")
+    interval, digests = history.training.get("export_interval"), defaultdict(set)
+    for entry in history.models:
+        digests[step := entry["step"]].add(entry["file_digest"])
+        if step != history.last_step and not (interval and step % interval == 0):
+            yield f"{entry['node']} had the model of step {step}"
+    may_differ = history.is_deferring and history.deployment.has_consent()
+    if not (may_differ and history.find_operations("rewind")):
+        for step in (step for step in digests if len(digests[step]) > 1):
+            yield f"the silos had {len(digests[step])} different models of step {step}"
     for entry in history.entries["model"]:
         step = entry["step"]
-        if step != last_step and not (interval and step % interval == 0):
-            yield f"{entry['node']} had the model of step {step}"
         if history.commit_times.get(step, math.inf) > entry["time"] + limits.clock_skew_seconds:
             yield f"{entry['node']} had a model before step {step} was committed"
     if not history.deployment.count_silo_parameters():

@@ -2,6 +2,7 @@
 
 import hashlib
 import json
+import math
 import re
 import tomllib
 from collections import defaultdict
@@ -17,6 +18,17 @@ from checker.records import CheckerError
 SERVERS = ("orchestrator", "helper")
 MIN_PRIVATE_STEP_COUNT = 1_000
 MIN_PRIVATE_ROW_COUNT = 100_000
+OUTLIER_VALUE = 2_000.0
+OUTLIER_SETTINGS = [
+    'data.numeric=["f00"]',
+    "data.standardize=false",
+    "data.validation_fraction=0",
+    "training.optimizer.lr=1e-6",
+    "precision.gradient_scale=16",
+    'model.silo=[{type="linear",out_features=2}]',
+    'model.server=[{type="linear",out_features=1}]',
+    "model.loss.pos_weight=1",
+]
 
 
 @dataclass(frozen=True)
@@ -33,6 +45,8 @@ class Options:
     coordinators: int = 1
     base_port: int = 7400
     bind_host: str = ""
+    outlier_step: int = 0
+    earlier_python: str = ""
     settings: list = field(default_factory=list)
 
 
@@ -57,6 +71,14 @@ class Deployment:
         self.table_sizes = content["table_sizes"]
         self.schedule = content["schedule"]
         self.job_hash = content["job_hash"]
+        self.outlier_step = content["outlier_step"]
+        self.earlier_python = content["earlier_python"]
+
+    def has_consent(self):
+        return any(product.CONSENT_OPTION in node.arguments for node in self.nodes.values())
+
+    def list_nodes(self, role):
+        return [name for name, node in self.nodes.items() if node.role == role]
 
     def count_silo_parameters(self):
         return count_silo_parameters(self.job)
@@ -125,7 +147,8 @@ def apply_settings(job_path, settings):
         table = job
         for table_name in table_names:
             table = table.setdefault(table_name, {})
-        table[name] = text if text.isalpha() else tomllib.loads(f"value = {text}")["value"]
+        is_bare_string = text.isalpha() and text not in ("true", "false")
+        table[name] = text if is_bare_string else tomllib.loads(f"value = {text}")["value"]
     job_path.write_text(tomli_w.dumps(job))
 
 
@@ -169,10 +192,22 @@ def assign_nodes(options, silo_names, job):
         for replica in range(options.replicas):
             host = options.silo_hosts[(index + replica) % len(options.silo_hosts)]
             arguments = ["--data", f"data/{silo}.parquet", "--replica", str(replica)]
-            if needs_consent(job) or is_below_minimums(job, options.rows):
+            if needs_consent(job) or is_below_minimums(job, options.rows) or options.earlier_python:
                 arguments.append(product.CONSENT_OPTION)
             add_node(f"{silo}.{replica}" if replica else silo, silo, "silo", host, arguments)
     return nodes, addresses
+
+
+def plant_outliers(path, row_indexes):
+    """Bounds `f00`, except in the rows at `row_indexes`, which overflow a narrow sum."""
+    import pyarrow.parquet
+
+    columns = pyarrow.parquet.read_table(path).to_pydict()
+    columns["f00"] = [value and math.sin(value) for value in columns["f00"]]
+    for row_index in row_indexes:
+        if row_index < len(columns["is_fraud"]):
+            columns["f00"][row_index], columns["is_fraud"][row_index] = OUTLIER_VALUE, row_index % 2
+    pyarrow.parquet.write_table(pyarrow.table(columns), path)
 
 
 def prepare_deployment(directory, options):
@@ -182,12 +217,15 @@ def prepare_deployment(directory, options):
         raise CheckerError(f"{directory} is not empty; pass a new directory")
     directory.mkdir(parents=True, exist_ok=True)
 
+    python = options.earlier_python
+
     def run_step(*arguments):
-        return product.get_command_output(*arguments, directory=directory)
+        return product.get_command_output(*arguments, directory=directory, python=python)
 
     sizes = ["--silos", options.silos, "--rows", options.rows, "--steps", options.steps]
     run_step("synth", ".", "--profile", options.profile, *sizes)
-    apply_settings(directory / "job.toml", options.settings)
+    outlier_settings = OUTLIER_SETTINGS if options.outlier_step else []
+    apply_settings(directory / "job.toml", [*options.settings, *outlier_settings])
     job_hash = re.search("[0-9a-f]{64}", run_step("hash", "job.toml"))[0]
     table_sizes = {
         path.stem: pyarrow.parquet.read_metadata(path).num_rows
@@ -205,10 +243,17 @@ def prepare_deployment(directory, options):
         *(f"--{server}={server}={','.join(addresses[server])}" for server in SERVERS),
         *(f"--{option}={addresses[option][0]}" for option in addresses.keys() - SERVERS),
     )
-    batches = product.iterate_batches(directory / "job.toml", "--data-dir", directory / "data")
+    inputs = (directory / "job.toml", "--data-dir", directory / "data")
+    if options.outlier_step:
+        batch = list(product.iterate_batches(*inputs))[options.outlier_step - 1]
+        for index, silo in enumerate(table_sizes):
+            plant_outliers(directory / "data" / f"{silo}.parquet", [] if index else batch)
+    batches = product.iterate_batches(*inputs, python=python)
     content = {
         "nodes": [asdict(node) for node in nodes],
         "job_hash": job_hash,
+        "outlier_step": options.outlier_step,
+        "earlier_python": python,
         "table_sizes": table_sizes,
         "schedule": summarize_batches(batches, table_sizes),
     }

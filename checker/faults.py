@@ -1,6 +1,7 @@
 """Faults on one node of this host. Each is recorded, and returns when the fault has ended."""
 
 import os
+import random
 import shutil
 import signal
 import time
@@ -41,19 +42,39 @@ def inject_fault(deployment, node, action, seconds, state_root, writer):
                 files.state_directory.mkdir(parents=True, exist_ok=True)
                 shutil.copytree(files.state_directory, files.backup_directory)
             if action in ("empty", "restore"):
-                writer.append_entry("state_replaced", node=node.name)
-                shutil.rmtree(files.state_directory, ignore_errors=True)
-            if action == "restore":
-                # The rename keeps a concurrent `duotrain log` from opening a partial copy.
-                copy_directory = files.backup_directory.with_name(f"{node.name}-copy")
-                shutil.copytree(files.backup_directory, copy_directory)
-                shutil.rmtree(files.state_directory, ignore_errors=True)
-                copy_directory.rename(files.state_directory)
+                replace_state(node.name, files, writer, should_restore=action == "restore")
             if action in MISCONFIGURATIONS:
                 outcome = run_misconfigured_node(deployment, node, action, files.state_directory)
                 writer.append_entry("misconfiguration", node=node.name, action=action, **outcome)
             wait_and_record_status(node, files, seconds, "stopped", writer)
     return True
+
+
+def replace_state(name, files, writer, should_restore):
+    """Empties the state directory of a stopped node, or restores its backup."""
+    writer.append_entry("state_replaced", node=name)
+    shutil.rmtree(files.state_directory, ignore_errors=True)
+    if should_restore:
+        # The rename keeps a concurrent `duotrain log` from opening a partial copy.
+        copy_directory = files.backup_directory.with_name(f"{name}-copy")
+        shutil.copytree(files.backup_directory, copy_directory)
+        shutil.rmtree(files.state_directory, ignore_errors=True)
+        copy_directory.rename(files.state_directory)
+
+
+def inject_random_faults(deployment, state_root, writer, seed, mean_gap_seconds, last_step):
+    """No orchestrator loses its disk, so that the hosts need no coordination to keep the log."""
+    generator, nodes = random.Random(seed), deployment.get_host_nodes(writer.host)
+    while True:
+        time.sleep(generator.uniform(0, 2 * mean_gap_seconds))
+        directories = (NodeFiles(n, state_root, writer.directory).state_directory for n in nodes)
+        statuses = filter(None, map(product.read_status, directories))
+        if any(status["committed_step"] >= last_step for status in statuses):
+            return
+        node = generator.choice(nodes)
+        actions = ["kill", "terminate", "pause", "pause"]
+        action = generator.choice(actions + ["empty"] * (node.role != "orchestrator"))
+        inject_fault(deployment, node, action, generator.choice([0.5, 1, 4]), state_root, writer)
 
 
 def pause_node(node, files, process_group_id, seconds, writer):

@@ -39,6 +39,15 @@ class History:
             for event in entry["items"]
         }
         self.events = sorted(events.values(), key=lambda event: event["time"])
+        release_steps = [entry["step"] for entry in self.find_operations("release_step")]
+        self.last_step = [self.training["steps"], *release_steps][-1]
+        self.stale_standbys = self.find_stale_standbys()
+        self.stale_logs = [e for e in self.entries["final_log"] if e["node"] in self.stale_standbys]
+        for kind in ("final_log", "replay"):
+            self.remove_entries(kind, lambda entry: entry["node"] in self.stale_standbys)
+        self.models = self.entries["model"]  # With those of abandoned chains.
+        for rewind_count, rewind in enumerate(self.find_operations("rewind"), 1):
+            self.remove_rewound_entries(rewind, rewind_count)
         self.final_logs = self.get_latest_entries("final_log")
         longest = max(self.final_logs.values(), key=lambda log: len(log["rows"]), default={})
         self.log, self.chain = longest.get("rows", []), longest.get("chain", [])
@@ -48,6 +57,56 @@ class History:
                 self.commit_times[step] = min(commit_time, self.commit_times.get(step, math.inf))
         self.reports = self.find_reports()
         self.outages = [*self.find_restarts(), *self.find_interruptions()]
+
+    def find_operations(self, action):
+        """Every host's record has a copy of an operation."""
+        entries = {e["time"]: e for e in self.entries["operation"] if e["action"] == action}
+        return list(entries.values())
+
+    def remove_entries(self, kind, predicate):
+        self.entries[kind] = [entry for entry in self.entries[kind] if not predicate(entry)]
+
+    def has_finished(self, name):
+        exits = self.get_node_entries("exit", name)
+        return bool(exits) and exits[-1]["is_finished"]
+
+    def find_stale_standbys(self):
+        """Returns the coordinators that missed the end, which their server's other one reached."""
+        groups = map(self.deployment.list_coordinators, SERVERS)
+        names = (name for group in groups if any(map(self.has_finished, group)) for name in group)
+        return {name for name in names if not self.has_finished(name)}
+
+    def remove_rewound_entries(self, rewind, rewind_count):
+        """Removes what the nodes said about the abandoned steps before the approval."""
+        step = rewind["step"]
+
+        def is_earlier(entry):
+            return entry["time"] < rewind["time"]
+
+        def is_abandoned(head):
+            return head and head[2] >= step and head[3] < rewind_count
+
+        for kind in ("health", "status", "metrics"):
+            self.remove_entries(kind, lambda e: is_earlier(e) and e["committed_step"] >= step)
+        abandoned = {e["file_digest"] for e in self.models if is_earlier(e) and e["step"] > step}
+        self.remove_entries("model", lambda entry: entry["file_digest"] in abandoned)
+        self.remove_entries("deferred_plans", is_earlier)
+        # A silo keeps its head until it gets a record of the new chain.
+        self.entries["health"] = [
+            entry | {"head": None} if is_abandoned(entry.get("head")) else entry
+            for entry in self.entries["health"]
+        ]
+        self.entries["log"] = [
+            entry | {"rows": rows}
+            for entry in self.entries["log"]
+            if (rows := [r for r in entry["rows"] if r[0] <= step or r[4] > rewind["time"]])
+        ]
+        self.events = [
+            event | {"step": min(event["step"], step)}
+            if event["event"] == "state" and is_earlier(event)
+            else event
+            for event in self.events
+        ]
 
     def get_latest_entries(self, kind):
         return {entry.get("node", entry["host"]): entry for entry in self.entries[kind]}

@@ -137,13 +137,24 @@ def count_readable_slots(content):
     return sum(len(set(slot)) < len(slot) // 3 for slot in slots)
 
 
-def count_nonuniform_blocks(content):
+def is_uniform(block):
     """Ignores zeros at the end of a block, which a power loss leaves in an unsynced file."""
-    block_count = 0
-    for offset in range(0, len(content), BLOCK_SIZE_BYTES):
-        block = content[offset : offset + BLOCK_SIZE_BYTES].rstrip(b"\0")
-        if len(block) >= MIN_BLOCK_SIZE_BYTES:
-            counts = np.bincount(np.frombuffer(block, np.uint8), minlength=256)
-            expected_count = len(block) / 256
-            block_count += ((counts - expected_count) ** 2).sum() / expected_count > MAX_CHI_SQUARE
-    return int(block_count)
+    block = block.rstrip(b"\0")
+    if len(block) < MIN_BLOCK_SIZE_BYTES:
+        return True
+    counts = np.bincount(np.frombuffer(block, np.uint8), minlength=256)
+    expected_count = len(block) / 256
+    return ((counts - expected_count) ** 2).sum() / expected_count <= MAX_CHI_SQUARE
+
+
+def remove_unmasked_bytes(block):
+    """A narrow sum's words are below 2**60, and only their low 48 bits are certainly masked."""
+    words = np.frombuffer(block, np.uint8, len(block) // 8 * 8).reshape(-1, 8)
+    is_narrow = words[:, 7:] < 16
+    return words[~is_narrow | (np.arange(8) < 6)].tobytes()
+
+
+def count_nonuniform_blocks(content):
+    offsets = range(0, len(content), BLOCK_SIZE_BYTES)
+    blocks = (content[offset : offset + BLOCK_SIZE_BYTES] for offset in offsets)
+    return sum(not (is_uniform(b) or is_uniform(remove_unmasked_bytes(b))) for b in blocks)

@@ -44,7 +44,7 @@ def run_misconfigured_node(deployment, node, action, state_directory):
             arguments += ["--steps", str(product.read_chain(state_directory)[-1][0])]
         start_time, output_path = time.time(), directory / "output.log"
         process = subprocess.Popen(
-            [*product.COMMAND_PREFIX, *arguments, "--state-dir", state_directory],
+            product.create_command(*arguments, "--state-dir", state_directory),
             cwd=deployment.directory,
             stdout=stack.enter_context(output_path.open("wb")),
             stderr=subprocess.STDOUT,

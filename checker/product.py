@@ -18,27 +18,31 @@ from safetensors import SafetensorError, safe_open
 from checker import formats
 from checker.records import CheckerError, parse_json_lines
 
-COMMAND_PREFIX = [sys.executable, "-m", "duotrain"]
 CONSENT_OPTION = "--allow-gradient-sharing"
 HASH_DIGIT_COUNT = 16
 HEAD_SLOT_OFFSETS = (0, 4096)
 
 
-def run_command(*arguments, directory=None):
-    command = [*COMMAND_PREFIX, *map(str, arguments)]
+def create_command(*arguments, python=""):
+    """`python` is the interpreter of another release. The default is that of the checker."""
+    return [python or sys.executable, "-m", "duotrain", *map(str, arguments)]
+
+
+def run_command(*arguments, directory=None, python=""):
+    command = create_command(*arguments, python=python)
     return subprocess.run(command, cwd=directory, capture_output=True, text=True, check=False)
 
 
-def get_command_output(*arguments, directory=None):
-    result = run_command(*arguments, directory=directory)
+def get_command_output(*arguments, directory=None, python=""):
+    result = run_command(*arguments, directory=directory, python=python)
     if result.returncode:
         raise CheckerError(f"`duotrain {arguments[0]}` failed: {result.stderr.strip()}")
     return result.stdout
 
 
-def iterate_batches(*arguments):
+def iterate_batches(*arguments, python=""):
     """Yields the global row indexes of each step that `duotrain batches` prints."""
-    command = [*COMMAND_PREFIX, "batches", *map(str, arguments)]
+    command = create_command("batches", *arguments, python=python)
     with subprocess.Popen(command, stdout=subprocess.PIPE) as process:
         yield from map(json.loads, process.stdout)
     if process.returncode:
@@ -68,11 +72,11 @@ def read_status(state_directory):
 
 
 def create_evidence(state_directory):
-    """Returns the text of the node's evidence file, or None if `duotrain evidence` writes none."""
+    """Returns the text of the node's evidence file or None, and the error of the command."""
     with tempfile.TemporaryDirectory() as directory:
         path = Path(directory) / "evidence.json"
-        run_command("evidence", state_directory, "--output", path)
-        return path.read_text() if path.exists() else None
+        result = run_command("evidence", state_directory, "--output", path)
+        return path.read_text() if path.exists() else None, result.stderr[-600:]
 
 
 def audit_evidence(texts):
@@ -109,9 +113,9 @@ def read_encodings(state_directory):
 
 
 def read_record_contents(state_directory):
-    """Returns [kind, step, row counts, debts] for each record of a stopped server."""
+    """Returns [kind, step, row counts, debts, sum bit count] for a stopped server's records."""
     records = map(msgspec.msgpack.decode, read_encodings(state_directory))
-    return [[*fields[2:4], *fields[8:10]] for fields in records]
+    return [[*fields[2:4], *fields[8:10], sum(fields[15:16])] for fields in records]
 
 
 def read_chain(state_directory):
@@ -136,8 +140,8 @@ def read_run_end(state_directory):
     return [run_end.step, run_end.record_hash.hex()[:HASH_DIGIT_COUNT], run_end.is_final]
 
 
-def read_result(directory):
-    """Returns `result.json`, and a digest of the model file that the product did not compute."""
+def hash_model(directory):
+    """Returns the model file's step, and a digest that the product did not compute."""
     hasher = hashlib.sha256()
     with safe_open(directory / "model.safetensors", "numpy") as model:
         metadata = json.loads(model.metadata()["duotrain"])
@@ -145,14 +149,18 @@ def read_result(directory):
         for name in sorted(model.keys()):
             tensor = model.get_tensor(name)
             hasher.update(f"{name}{tensor.shape}".encode() + tensor.tobytes())
-    return json.loads((directory / "result.json").read_text()) | {"file_digest": hasher.hexdigest()}
+    return metadata["step"], hasher.hexdigest()
 
 
-def read_model_step(state_directory):
-    """Returns the step of a silo's model file, or None if it has none."""
+def read_result(directory):
+    result = json.loads((directory / "result.json").read_text())
+    return result | {"file_digest": hash_model(directory)[1]}
+
+
+def find_model(state_directory):
+    """Returns the step and digest of a silo's model file, or None if it has none."""
     try:
-        with safe_open(state_directory / "model.safetensors", "numpy") as model:
-            return json.loads(model.metadata()["duotrain"])["step"]
+        return hash_model(state_directory)
     except (OSError, SafetensorError):
         return None
 
@@ -173,7 +181,7 @@ def read_storage_key(identity_directory):
 
 
 def read_silo_head(state_directory):
-    """Returns [record index, hash] of the newest record that a silo was told about, or None."""
+    """Returns [index, hash, step, rewind count] of the newest record that a silo saw, or None."""
     try:
         content = (state_directory / "head.v1").read_bytes()
     except OSError:
@@ -187,4 +195,5 @@ def read_silo_head(state_directory):
     if not slots:
         return None
     head = max(slots, key=lambda slot: slot[0])[3]
-    return [head["index"], head["record_hash"].hex()[:HASH_DIGIT_COUNT]]
+    record_hash = head["record_hash"].hex()[:HASH_DIGIT_COUNT]
+    return [head["index"], record_hash, head["step"], head.get("rewind_count", 0)]

@@ -37,8 +37,12 @@ class NodeRecorder:
         self.is_coordinator = node.role in SERVERS
         self.is_done = False
         self.offsets = {}
-        self.health = self.recorded_health = self.model_step = self.deferred_plans = None
+        self.health = self.recorded_health = self.model = self.deferred_plans = None
+        self.python = deployment.earlier_python
         for entry in earlier_entries:
+            if entry["kind"] == "operation":
+                self.is_done = False
+                self.python = "" if entry["action"] == "upgrade" else self.python
             if entry.get("node") != node.name:
                 continue
             if entry["kind"] == "start":
@@ -84,9 +88,10 @@ class NodeRecorder:
             disk_step=chain[-1][0] if chain else 0,
             missing_payloads=formats.find_missing_payloads(state_directory) if chain else [],
         )
+        arguments = [*self.node.arguments, "--state-dir", state_directory]
         with self.files.output_path.open("ab") as output:
             process = subprocess.Popen(
-                [*product.COMMAND_PREFIX, *self.node.arguments, "--state-dir", state_directory],
+                product.create_command(*arguments, python=self.python),
                 cwd=self.deployment.directory,
                 stdin=subprocess.DEVNULL,
                 stdout=output,
@@ -127,7 +132,7 @@ class NodeRecorder:
             exit_status=exit_status,
             is_finished=is_finished,
             state=status and status["state"],
-            message=lines[-1][:600] if lines and exit_status > 0 else "",
+            message=lines[-1][:1000] if lines and exit_status > 0 else "",
         )
         self.is_done = is_finished or exit_status == FINAL_ERROR_STATUS
 
@@ -143,9 +148,9 @@ class NodeRecorder:
         """Records each new model file of a silo, and each new deferred plan of the helper."""
         directory = self.files.state_directory
         if self.node.role == "silo":
-            if (step := product.read_model_step(directory)) not in (None, self.model_step):
-                self.model_step = step
-                self.append_entry("model", step=step)
+            if (model := product.find_model(directory)) not in (None, self.model):
+                self.model = model
+                self.append_entry("model", step=model[0], file_digest=model[1])
         elif self.node.role == "helper":
             plans = product.read_deferred_plans(directory)
             if plans not in (None, self.deferred_plans):
@@ -210,8 +215,13 @@ class NodeRecorder:
             )
 
 
-def record_host(deployment, host, state_root, record_directory, stop_event, timeout_seconds):
-    """Runs the host's nodes until all have exited for good, `stop_event` or the timeout."""
+def record_host(
+    deployment, host, state_root, record_directory, stop_event, timeout_seconds, recorders_by_name
+):
+    """Runs the host's nodes until all have exited for good, `stop_event` or the timeout.
+
+    Adds each node's recorder to `recorders_by_name`.
+    """
     nodes = deployment.get_host_nodes(host)
     writer = RecordWriter(record_directory, host)
     earlier_entries = read_entries([record_directory])
@@ -222,6 +232,7 @@ def record_host(deployment, host, state_root, record_directory, stop_event, time
         NodeRecorder(deployment, node, state_root, writer, earlier_entries, local_stop_event)
         for node in nodes
     ]
+    recorders_by_name.update({recorder.node.name: recorder for recorder in recorders})
     deadline = time.monotonic() + timeout_seconds
     with ThreadPoolExecutor(2 * len(recorders)) as pool:
         futures = [pool.submit(recorder.supervise_node) for recorder in recorders]

@@ -4,7 +4,7 @@ import json
 import time
 from pathlib import Path
 
-FORMAT_VERSION = 2
+FORMAT_VERSION = 3
 RECORD_FILE_NAME = "record.jsonl"
 
 

@@ -16,7 +16,7 @@ import pytest
 from safetensors import safe_open
 from safetensors.numpy import load_file, save_file
 
-from checker import checks, consent_checks, formats, leaks, product
+from checker import checks, consent_checks, formats, leaks, product, recovery_checks
 from checker.deployment import Options, prepare_deployment
 from checker.history import History
 from checker.loopback import run_loopback
@@ -260,7 +260,45 @@ def add_deferred_plans(*plans):
     return lambda entries, log: entries.append(create_entry("deferred_plans", 0, items=items))
 
 
+def add_second_model(entries, log):
+    entries.append(find_entries(entries, "model")[0] | {"file_digest": "0"})
+
+
+def add_rollback(**rewind_fields):
+    def corrupt_entries(entries, log):
+        entries.append(create_entry("operation", 1, action="rollback", step=5))
+        if rewind_fields:
+            fields = {"step": 5, "disk_step": 5, "hash": log[4][2]} | rewind_fields
+            entries.append(create_entry("operation", 2, action="rewind", **fields))
+
+    return corrupt_entries
+
+
+def log_overflows(node):
+    def corrupt_entries(entries, log):
+        event = {"event": "warning", "reason": "the run continues with 64 bits"}
+        events = [event | {"time": log[-1][4] + seconds} for seconds in (500, 501)]
+        entries.append(create_entry("events", 0, node=node, items=events))
+
+    return corrupt_entries
+
+
+def grow_helper_memory(entries, log):
+    for step in range(1000, 4001, 500):
+        fields = {"committed_step": step, "resident_bytes": step * 10**5}
+        entries.append(create_entry("metrics", log[-1][4] + step, node="helper", **fields))
+
+
 CORRUPTIONS = [
+    (consent_checks.check_consent, add_second_model, "2 different models"),
+    (recovery_checks.check_rewinds, add_rollback(), "no node asked"),
+    (recovery_checks.check_rewinds, add_rollback(step=4), "the backups have 5"),
+    (recovery_checks.check_rewinds, add_rollback(disk_step=6), "before the rewind"),
+    (recovery_checks.check_rewinds, add_rollback(hash="0"), "lacks the approved"),
+    (recovery_checks.check_narrow_sums, log_overflows("bank-00"), "more than once"),
+    (recovery_checks.check_narrow_sums, log_overflows("bank-01"), "without an outlier"),
+    (recovery_checks.check_narrow_sums, set_record_field(1, 4, 0), "step 2 of helper is narrow"),
+    (checks.check_memory_growth, grow_helper_memory, "helper grew"),
     (consent_checks.check_consent, update_last("model", None, step=7), "model of step 7"),
     (consent_checks.check_consent, update_last("model", None, time=0), "before step 200"),
     (
@@ -454,6 +492,13 @@ FILE_CASES = {
     "key-text": ("output.log", STORAGE_KEY.hex().encode(), "storage key"),
     "masked": ("payloads/a", RANDOM_BYTES, None),
     "unsynced": ("payloads/a", RANDOM_BYTES + bytes(9000), None),
+    "narrow-sum": ("payloads/a", (np.frombuffer(RANDOM_BYTES, np.uint64) >> 16).tobytes(), None),
+    "unmasked-narrow-sum": (
+        "payloads/a",
+        ((ACTIVATIONS * 2**36).astype(np.int64) % 2**48).tobytes(),
+        "uniform",
+    ),
+    "float64": ("payloads/a", ACTIVATIONS.tobytes(), "uniform"),
     "fixed-point": ("payloads/a", (ACTIVATIONS * 2**16).astype(np.int64).tobytes(), "uniform"),
     "float32": ("payloads/a", RANDOM_BYTES + ACTIVATIONS.astype(np.float32).tobytes(), "uniform"),
     "unaligned": ("chain.sqlite", b"abc" + WEIGHTS[10:14].tobytes(), "pairs"),
