@@ -188,9 +188,9 @@ MUTANTS = {
         "does not end",
         [
             Edit(
-                "coordinator.orchestrator:Orchestrator._drop_attempts",
-                'self._cache_id = b""',
-                "pass",
+                "coordinator.orchestration.pipeline:Pipeline.drop_attempts",
+                "return Pipeline(",
+                "return self or Pipeline(",
             ),
             Edit(
                 "coordinator.helper:Helper._open_proposal", "self._check_cache_id(attempt)", "pass"
@@ -239,7 +239,7 @@ MUTANTS = {
         "narrow sum after a step with full words",
         [
             Edit(
-                "coordinator.orchestrator:Orchestrator._choose_sum_bit_count",
+                "coordinator.orchestration.proposals:ProposalBuilder._choose_sum_bit_count",
                 "if is_allowed",
                 "if True",
             ),
@@ -292,7 +292,7 @@ MUTANTS = {
         "P4",
         [
             Edit(
-                "coordinator.orchestrator:OpenAttempt.__init__",
+                "coordinator.orchestration.open_attempt:OpenAttempt.__init__",
                 "secrets.token_bytes(messages.NONCE_BYTES)",
                 "(position.record_index + 1).to_bytes(messages.NONCE_BYTES)",
             ),

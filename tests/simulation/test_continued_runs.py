@@ -11,7 +11,7 @@ from msgspec import convert, to_builtins
 from msgspec.structs import replace
 
 from duotrain.commit.record import compute_seed_hash
-from duotrain.coordinator import orchestrator
+from duotrain.coordinator.orchestration import proposals
 from duotrain.model_file import (
     CONTINUATION_FILE_NAME,
     TrainingState,
@@ -167,7 +167,7 @@ def test_lost_node_during_a_conversion_selection_or_export(tmp_path, feature, re
 )
 def test_silos_refuse_a_state_origin_that_the_orchestrator_alters(tmp_path, monkeypatch, changes):
     monkeypatch.setattr(
-        orchestrator, "get_attempt_origin", lambda origin, step: replace(origin, **changes)
+        proposals, "get_attempt_origin", lambda origin, step: replace(origin, **changes)
     )
     with enable_feature(tmp_path, "continued"), start_run(model="private") as run:
         run.world.scheduler.run_until(lambda: "state_origin" in "".join(run.world.trace), 10)

@@ -4,7 +4,7 @@ from unittest import mock
 
 import pytest
 
-from duotrain.coordinator.orchestrator import Orchestrator
+from duotrain.coordinator.orchestration.proposals import ProposalBuilder
 from simulation import standby_runs
 from simulation.mutant_schedules import NARROW_BIT_COUNT, list_sum_bit_counts, overflow_once
 from simulation.scripted import start_run
@@ -57,12 +57,12 @@ def test_standby_keeps_full_words_after_a_takeover():
 
 
 def test_helper_refuses_a_narrow_sum_after_full_words():
-    def choose_bit_count(orchestrator, kind):
-        head = orchestrator._context.ledger.head
+    def choose_bit_count(builder, kind):
+        head = builder._context.ledger.head
         return NARROW_BIT_COUNT * (kind == "step" and head is not None and head.step > 0)
 
     with (
-        mock.patch.object(Orchestrator, "_choose_sum_bit_count", choose_bit_count),
+        mock.patch.object(ProposalBuilder, "_choose_sum_bit_count", choose_bit_count),
         start_run(has_several_hosts=True) as run,
     ):
         with pytest.raises(AssertionError, match=r"refused the step attempt.*with full words"):

@@ -11,7 +11,7 @@ from duotrain.commit.replication.messages import ChainAcknowledgement
 from duotrain.coordinator.attempt import CoordinatorAttempt
 from duotrain.coordinator.helper import Helper
 from duotrain.coordinator.load_balancer import WorkerBalancer
-from duotrain.coordinator.orchestrator import Orchestrator
+from duotrain.coordinator.orchestration.record_schedule import RecordSchedule
 from duotrain.coordinator.planning.planner import StragglerPolicy
 from duotrain.coordinator.release_gate import ReleaseGate
 from duotrain.net.connection import Connection
@@ -217,11 +217,11 @@ def ignore_consent_at_servers() -> None:
 
 
 def end_run_without_export() -> None:
-    @wrap_function(Orchestrator, "_choose_next_kind")
-    async def choose_next_kind(original, orchestrator, position):
+    @wrap_function(RecordSchedule, "choose_next_kind")
+    async def choose_next_kind(original, schedule, position):
         if position.step < AFFECTED_STEP:
-            return await original(orchestrator, position)
-        context = orchestrator._context
+            return await original(schedule, position)
+        context = schedule._context
         for link in context.silos.iterate_links():
             link.connection.send(messages.Finish())
         context.peer.send(messages.RunEnded(context.ledger.head_hash, position.step, False))

@@ -5,7 +5,8 @@ from unittest import mock
 
 import pytest
 
-from duotrain.coordinator.orchestrator import OpenAttempt, Orchestrator
+from duotrain.coordinator.orchestration.open_attempt import OpenAttempt
+from duotrain.coordinator.orchestrator import Orchestrator
 from duotrain.protocol import messages
 from duotrain.runtime.failed_checks import FailedCheckFile
 from duotrain.training.schedule import ChainHead
@@ -21,8 +22,8 @@ def test_failure_does_not_end_the_attempt_before_it(tmp_path, first_kind):
         attempts = [OpenAttempt(kind, ChainHead()) for kind in (first_kind, "step")]
         for attempt in attempts:
             attempt.plan = mock.Mock()
-        orchestrator._attempts = attempts
-        orchestrator._handle_failure(messages.Failure(attempts[1].proposal_id, "a cause"))
+        orchestrator._pipeline.attempts = attempts
+        context.workers.on_failure(messages.Failure(attempts[1].proposal_id, "a cause"))
         return [attempt.failure.done() for attempt in attempts]
 
     assert asyncio.run(fail_successor()) == [False, True]

@@ -113,10 +113,10 @@ def test_closed_session_reports_no_state(tmp_path, role, is_closed):
     async def report_once():
         inbox, link = asyncio.Queue(), mock.Mock(is_silent=False)
         if role == "orchestrator":
-            node = Orchestrator(context, inbox, options, link)
+            report = Orchestrator(context, inbox, options, link)._status.run()
         else:
-            node = Helper(context, inbox, options, link)
-        task = asyncio.create_task(node._report_status())
+            report = Helper(context, inbox, options, link)._report_status()
+        task = asyncio.create_task(report)
         await run_ready_tasks()
         assert not task.done()
 

@@ -100,9 +100,9 @@ def test_error_in_the_opening_of_a_dropped_successor_is_logged(tmp_path, read_lo
 
     async def drop_successor():
         orchestrator = Orchestrator(context, asyncio.Queue(), options, mock.MagicMock())
-        orchestrator._open_attempt("step", ChainHead())
+        orchestrator._pipeline.open_attempt("step", ChainHead())
         await asyncio.sleep(0)
-        orchestrator._drop_attempts()
+        orchestrator._pipeline.drop_attempts()
 
     asyncio.run(drop_successor())
     assert read_logged_types() == ["ValueError"]
