@@ -176,7 +176,7 @@ class CoordinatorAttempt:
             seed_hashes,
             attempt.row_counts,
             self.next_head.debts,
-            context.silos.get_roster(attempt.id) if attempt.kind == "setup" else (),
+            context.silos.roster.create_entries(attempt.id) if attempt.kind == "setup" else (),
             attempt.sum_bit_count,
         )
         # With the helper's tag, the orchestrator can commit the record through a synchronization.

@@ -112,7 +112,7 @@ class Helper:
             return False
         return not silos.get_unseen_names() or (
             attempt.kind == "export"
-            and any(index in silos.hellos for index in attempt.participants)
+            and any(index in silos.roster.hellos for index in attempt.participants)
             and not self._gate.list_required_names(attempt.step)
             and not self._gate.needs_every_consent(attempt.step)
         )
@@ -326,7 +326,10 @@ class Helper:
     def _list_plan_reports(self) -> list[tuple[int, PlanReport]]:
         """Only a session's first step can have an earlier sum: sums follow the parent's commit."""
         silos = self._context.silos
-        hellos = [*silos.hellos.items(), *((x.silo_index, x.hello) for x in silos.iterate_links())]
+        hellos = [
+            *silos.roster.hellos.items(),
+            *((x.silo_index, x.hello) for x in silos.iterate_links()),
+        ]
         return [(silo_index, hello.deferred_plans) for silo_index, hello in hellos]
 
     def _request_weights(self) -> None:

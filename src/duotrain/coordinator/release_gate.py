@@ -58,7 +58,7 @@ class ReleaseGate:
         """Only a scheduled step, checkpoint or intermediate export may open without the hello of
         a deferred silo, which has its consent and its count of validation rows."""
         job, silos = self._context.model.job, self._context.silos
-        if silos.optional_indexes:
+        if silos.roster.optional_indexes:
             kinds = {kind, get_next_kind(job, parent, job.training.steps, True)}
             is_interval_export = kinds == {"export"} and parent.step < job.training.steps
             is_scheduled = kinds <= {"step", "checkpoint"} or (
@@ -66,7 +66,7 @@ class ReleaseGate:
             )
             has_lost_release = self._is_private and may_have_lost_release(self._context.ledger.run)
             if not is_scheduled or has_lost_release or self._list_rewound_releases():
-                silos.require_every_silo()
+                silos.roster.require_every_silo()
 
     def check_consent(self, kind: Kind, parent: ChainHead) -> None:
         """Raise RunHalted if the attempt needs a consent that some bank has not given."""
@@ -203,14 +203,14 @@ class ReleaseGate:
     def _list_refusing_names(self) -> list[str]:
         """An absent bank has not consented. A deferred one contributes nothing to the attempt."""
         silos = self._context.silos
-        known_indexes = silos.optional_indexes.union(silos.hellos)
+        known_indexes = silos.roster.optional_indexes.union(silos.roster.hellos)
         names = {name for index, name in enumerate(silos.names) if index not in known_indexes}
         names |= {name for name, hello in self._list_hellos() if not hello.allows_gradient_sharing}
         return sorted(names)
 
     def _list_hellos(self) -> list[tuple[str, SiloHello]]:
         silos = self._context.silos
-        hellos = [(silos.names[index], hello) for index, hello in silos.hellos.items()]
+        hellos = [(silos.names[index], hello) for index, hello in silos.roster.hellos.items()]
         return hellos + [(link.name, link.hello) for link in silos.iterate_links()]
 
     async def wait_for_absent_names(

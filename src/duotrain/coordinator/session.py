@@ -160,7 +160,7 @@ class PeerSession:
         )
         if not node.shutdown.has_ended:
             has_ended = node.changes.wait_until(lambda: node.shutdown.has_ended)
-            loops = silos.prune_checkpoints(), silos.raise_on_replaced_inputs()
+            loops = silos.pruner.run(), silos.raise_on_replaced_inputs()
             await run_first(self._run_role(context, options), *loops, has_ended)
         await node.shutdown.serve_session(silos)
 

@@ -47,7 +47,7 @@ class PartyWaits:
             return [
                 silos.names[index]
                 for index, links in enumerate(silos.links)
-                if index not in silos.optional_indexes
+                if index not in silos.roster.optional_indexes
                 and not any(link.is_subscribed for link in links)
             ]
 

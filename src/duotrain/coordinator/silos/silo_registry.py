@@ -5,17 +5,18 @@ from collections.abc import Callable, Iterator
 from typing import Any
 
 from duotrain.commit.errors import SessionError
-from duotrain.commit.record import RosterEntry, bind_table_digest, compute_record_hash, is_in_roster
-from duotrain.compatibility.positional_split import resolve_split
 from duotrain.config.consortium import MAX_REPLICA_COUNT
+from duotrain.coordinator.silos.checkpoint_pruner import CheckpointPruner
 from duotrain.coordinator.silos.record_stream import RecordDeliverySource, SiloLink
+from duotrain.coordinator.silos.session_layout import SessionLayout
+from duotrain.coordinator.silos.silo_roster import SiloRoster
 from duotrain.coordinator.silos.standby_delay import delay_standby
 from duotrain.coordinator.silos.warm_start_tags import WarmStartTags
 from duotrain.errors import ConfigError, HaltError
 from duotrain.net.connection import Connection
 from duotrain.protocol import messages
-from duotrain.protocol.attempts import AttemptRules, get_chain_head
-from duotrain.protocol.plan_compression import PlanCompressor, PlanDeriver
+from duotrain.protocol.attempts import AttemptRules
+from duotrain.protocol.plan_compression import PlanCompressor
 from duotrain.protocol.release_policy import format_rewind_options, requires_consent
 from duotrain.protocol.sharing import derive_silo_key
 from duotrain.ring.types import Words
@@ -32,87 +33,51 @@ SUBSCRIPTION_TIMEOUT_SECONDS = 5.0
 
 class SiloRegistry:
     """Only an export commits before every required silo's head has been checked. The orchestrator
-    configures no silo before that, unless the run has reached its stop step. Until
-    `require_every_silo`, a silo that the newest step deferred is not required."""
+    configures no silo before that, unless the run has reached its stop step."""
 
     def __init__(
         self, options: NodeOptions, source: RecordDeliverySource, changes: Notifier
     ) -> None:
-        self.names = names = [silo.name for silo in options.consortium.silos]
-        self.layout: RunLayout
-        self.rules: AttemptRules
-        self._plan_deriver: PlanDeriver
-        self.silo_key = derive_silo_key(options.identity.storage_key, options.job, names)
+        self.roster = SiloRoster(options, source.ledger)
+        self.names = names = self.roster.names
         self.setup_version = options.job.setup_version
+        self.silo_key = derive_silo_key(options.identity.storage_key, options.job, names)
         self.validation_counts: list[int] = []
-        self._options = options
         self.links: list[list[SiloLink]] = [[] for _ in names]
-        self.hellos: dict[int, messages.SiloHello] = {}
+        self.pruner = CheckpointPruner(source.ledger, self.links)
+        self.metrics = source.metrics
         self.on_message: Callable[[SiloLink, Any], None] = lambda link, message: None
         self.on_disconnection: Callable[[SiloLink], None] = lambda link: None
         self.on_check_result: Callable[[Connection, Any], None] = lambda connection, result: None
+        self._options = options
         self._indexes = {name: index for index, name in enumerate(names)}
-        self.metrics = source.metrics
         self._source = source
         self._ledger = source.ledger
         self._changes = changes
-        self._is_complete = asyncio.Event()
-        self._may_send_session_config = asyncio.Event()
-        self._has_verification = asyncio.Event()
+        self._session_layout: SessionLayout
+        self._has_layout = asyncio.Event()
         self._replaced_names: asyncio.Queue[str] = asyncio.Queue()
         self._warm_start_tags = WarmStartTags(names)
         self._may_feed = self._allows_early_session_config = False
-        self._table_sizes: list[int] = []
-        self._largest_first: list[int] = []
-        self._setup_roster: tuple[RosterEntry, ...] = ()
-        if self._ledger.record_count:
-            self._setup = self._ledger.get_record(0)
-            self._setup_roster = self._setup.roster
-            if [entry.name for entry in self._setup_roster] != names:
-                raise HaltError(
-                    "the consortium file lists other silos than this run began with; restore it. "
-                    "To continue with other banks, first release the model with the restored file "
-                    f"and --steps {get_chain_head(self._ledger.head).step} for both servers, "
-                    "which needs no absent bank, and then warm-start a new run"
-                )
-        self._has_required_hellos = False
-        self.optional_indexes = self._find_deferred_indexes() if self._setup_roster else set()
 
-    def _find_deferred_indexes(self) -> set[int]:
-        record = self._ledger.get_latest("step", "validation", "export")
-        if record and record.kind == "export" and self._is_interval_export(record.step):
-            record = self._ledger.get_latest("step", "validation")
-        if record is None or record.kind != "step":
-            return set()
-        if record.rewind_count < self._ledger.run.rewind_count:
-            return set()  # A silo approves the rewind by connecting with its table.
-        parent = self._ledger.get_record(record.index - 1)
-        while parent.kind not in ("setup", "step"):
-            parent = self._ledger.get_record(parent.index - 1)
-        debts, old_debts = (item.debts or [0] * len(self.names) for item in (record, parent))
-        return {  # A silo that was ahead may have no debt yet.
-            index
-            for index, row_count in enumerate(record.row_counts)
-            if not row_count and debts[index] > min(0, old_debts[index])
-        }
+    @property
+    def layout(self) -> RunLayout:
+        """It and `rules` exist once a silo has got its SessionConfig."""
+        return self._session_layout.layout
 
-    def _is_interval_export(self, step: int) -> bool:
-        """Return whether training continues after the export of step, with every bank's consent."""
-        options, training = self._options, self._options.job.training
-        is_due = training.export_interval is not None and step % training.export_interval == 0
-        is_last = step in (training.steps, options.stop_step)
-        return is_due and not is_last and requires_consent(options.create_model())
-
-    def require_every_silo(self) -> None:
-        self.optional_indexes.clear()
+    @property
+    def rules(self) -> AttemptRules:
+        return self._session_layout.rules
 
     def allow_early_session_config(self) -> None:
         """Serve the committed records to a silo without waiting for the others."""
         self._allows_early_session_config = True
-        if self._setup_roster and self.hellos and not self._may_send_session_config.is_set():
-            sizes = list(self._ledger.get_record(0).row_counts)
-            held_out_counts = [entry.held_out_count for entry in self._setup_roster]
-            self._create_layout(sizes, held_out_counts, next(iter(self.hellos.values())))
+        setup, hellos = self.roster.setup, self.roster.hellos
+        if setup and hellos and not self._has_layout.is_set():
+            held_out_counts = [entry.held_out_count for entry in setup.roster]
+            self._create_layout(
+                list(setup.row_counts), held_out_counts, next(iter(hellos.values()))
+            )
 
     def allow_feeds(self) -> None:
         """Call when an attempt opens. Behind a replay, its announcement would delay the dealers."""
@@ -122,43 +87,18 @@ class SiloRegistry:
 
     def get_unseen_names(self) -> list[str]:
         """The setup of a warm start also needs every silo's tag of that file."""
-        if self._is_complete.is_set():
+        if self.roster.is_complete:
             needs_tags = self._options.job.model.warm_start and not self._ledger.record_count
             return self._warm_start_tags.get_missing_names() if needs_tags else []
-        known_indexes = self.optional_indexes.union(self.hellos)
-        return [name for index, name in enumerate(self.names) if index not in known_indexes]
-
-    def get_roster(self, setup_attempt: bytes) -> list[RosterEntry]:
-        return [
-            RosterEntry(
-                self.names[index],
-                bind_table_digest(hello.table_digest, setup_attempt),
-                hello.held_out_count,
-            )
-            for index, hello in sorted(self.hellos.items())
-        ]
+        return self.roster.list_unseen_names()
 
     def iterate_links(self) -> Iterator[SiloLink]:
         """Yield the largest silos first, because a step waits longest for them."""
-        for silo_index in self._largest_first or range(len(self.names)):
+        has_layout = self._has_layout.is_set()
+        for silo_index in (
+            self._session_layout.largest_first if has_layout else range(len(self.names))
+        ):
             yield from self.links[silo_index]
-
-    async def prune_checkpoints(self) -> None:
-        """Run until cancelled. Each delay lengthens the time in which two intervals are kept."""
-        while True:
-            await self._has_verification.wait()
-            self._has_verification.clear()
-            await self._prune_if_verified()
-
-    async def _prune_if_verified(self) -> None:
-        """Prune up to the newest checkpoint that two silos have compared with their own state."""
-        verified = sorted(
-            max((link.applied.verified_checkpoint_index for link in links), default=0)
-            for links in self.links
-        )
-        index = verified[-2:][0]
-        if self._ledger.prune_index < index < self._ledger.record_count:
-            await self._ledger.prune(index)
 
     async def raise_on_replaced_inputs(self) -> None:
         """End the session, so that every party derives its layout again."""
@@ -168,7 +108,7 @@ class SiloRegistry:
     async def serve_silo(self, connection: Connection) -> None:
         link = SiloLink(connection, self._indexes[connection.peer_name], self._source)
         # A replica with other data belongs to another run, so its head is no evidence of a loss.
-        if self._ledger.record_count and self._has_changed_data(link):
+        if self._ledger.record_count and self.roster.has_changed_data(link):
             reason = (
                 f"the data of {link.name} differs from the data that this run began with; "
                 "restore its data files, warm-start file and identity, or start a new run"
@@ -176,7 +116,7 @@ class SiloRegistry:
             _stop_replica(link, reason)
             return
         await self._check_head(link)
-        if self._has_changed_data(link):
+        if self.roster.has_changed_data(link):
             await self._resolve_changed_data(link)
             return
         try:
@@ -193,8 +133,8 @@ class SiloRegistry:
             connection.close()
             self.links[link.silo_index].remove(link)
             self._warm_start_tags.remove_link(link)
-            if not self.links[link.silo_index] and not self._has_required_hellos:
-                del self.hellos[link.silo_index]
+            if not self.links[link.silo_index]:
+                self.roster.remove_hello(link.silo_index)
             self.on_disconnection(link)
             self._changes.notify()
 
@@ -270,45 +210,26 @@ class SiloRegistry:
             for other, reason in tags.remove_minority_links():
                 _stop_replica(other, reason)
 
-    def _has_changed_data(self, link: SiloLink) -> bool:
-        index, digest = link.silo_index, link.hello.table_digest
-        if self._setup_roster:
-            return not is_in_roster(self._setup, link.name, digest)
-        return digest != self.hellos.get(index, link.hello).table_digest
-
     def _add_link(self, link: SiloLink) -> None:
         self.links[link.silo_index].append(link)
-        self.hellos[link.silo_index] = link.hello
-        self.optional_indexes.discard(link.silo_index)
-        self._has_required_hellos |= len(self.hellos) + len(self.optional_indexes) == len(
-            self.names
-        )
-        if len(self.hellos) == len(self.names) and not self._is_complete.is_set():
-            hellos = [self.hellos[index] for index in range(len(self.names))]
+        roster, was_complete = self.roster, self.roster.is_complete
+        roster.add_hello(link.silo_index, link.hello)
+        if roster.is_complete and not was_complete:
+            hellos = [roster.hellos[index] for index in range(len(self.names))]
             held_out_counts = [hello.held_out_count for hello in hellos]
             self._create_layout([hello.row_count for hello in hellos], held_out_counts, hellos[0])
             file_counts = [hello.validation_row_count for hello in hellos]
             self.validation_counts = self.layout.count_validation_rows(file_counts)
-            self._is_complete.set()
-        elif self._allows_early_session_config or self._has_required_hellos:
+        elif self._allows_early_session_config or roster.has_required_hellos:
             self.allow_early_session_config()
         self._changes.notify()
 
     def _create_layout(
         self, sizes: list[int], held_out_counts: list[int], hello: messages.SiloHello
     ) -> None:
-        if self._may_send_session_config.is_set():
-            return
-        self._table_sizes = sizes
-        worker_count = len(self._options.consortium.helper.workers)
-        job, row_counts = self._options.job, dict(zip(self.names, sizes, strict=True))
-        split = resolve_split(job, row_counts, hello.split_history)
-        self.layout = RunLayout(job, sizes, worker_count, split.segments, held_out_counts)
-        self._model = self._options.create_model()
-        self.rules = AttemptRules(self._model, self.layout)
-        self._plan_deriver = PlanDeriver(self.layout)
-        self._largest_first = sorted(range(len(sizes)), key=sizes.__getitem__, reverse=True)
-        self._may_send_session_config.set()
+        if not self._has_layout.is_set():
+            self._session_layout = SessionLayout(self._options, sizes, held_out_counts, hello)
+            self._has_layout.set()
 
     def _has_kind(self, index: int, kind: str) -> bool:
         """A silo takes the index from the orchestrator. Index 0 stands for no record."""
@@ -321,8 +242,7 @@ class SiloRegistry:
         def handle_message(message: Any, payload: Words) -> None:
             if type(message) is messages.Applied:
                 link.record_applied(message)
-                if message.verified_checkpoint_index > self._ledger.prune_index:
-                    self._has_verification.set()
+                self.pruner.record_report(message)
             elif type(message) is messages.Ping:
                 connection.send(messages.Pong())
                 return
@@ -340,30 +260,12 @@ class SiloRegistry:
                 return
             self.on_message(link, message)
 
-        await self._may_send_session_config.wait()
+        await self._has_layout.wait()
+        session_layout = self._session_layout
         if self._options.identity.name == self._options.consortium.orchestrator.name:
             await delay_standby(link, self.links[link.silo_index], self._ledger)
         link.session_config_time = asyncio.get_running_loop().time()
-        rotation = self._model.create_rotation()
-        rotation.add_checkpoints(self._ledger.list_checkpoints())
-        checkpoint_index = rotation.get_start_index()
-        worker_count = len(self._options.consortium.helper.workers)
-        settings = self._table_sizes, worker_count, checkpoint_index, self.silo_key.key
-        export = self._ledger.get_latest("export")
-        export_fields = (export.index, compute_record_hash(export)) if export else (0, b"")
-        attempt = link.hello.validation_attempt
-        lacks_validation = bool(attempt) and attempt not in self._ledger.list_validation_attempts()
-        release = link.hello.release
-        has_release = bool(release and self._ledger.has_record(release.index, release.record_hash))
-        connection.send(
-            messages.SessionConfig(
-                *settings,
-                *export_fields,
-                lacks_validation,
-                has_release,
-                held_out_counts=self.layout.held_out_counts,
-            )
-        )
+        connection.send(session_layout.create_config(link.hello, self._ledger, self.silo_key))
         subscription, _ = await connection.receive()
         if not isinstance(subscription, messages.Subscribe):
             refuse_message(connection, subscription)
@@ -380,7 +282,7 @@ class SiloRegistry:
                 return
         link.applied = subscription.applied
         link.is_subscribed = True
-        compressor = PlanCompressor(self._plan_deriver, lambda: self._ledger.record_count)
+        compressor = PlanCompressor(session_layout.plan_deriver, lambda: self._ledger.record_count)
         connection.compress_message = compressor.compress_message
         connection.set_handler(handle_message)
         self.on_message(link, subscription)
