@@ -1,16 +1,19 @@
 """What each release stored and computed. create_fixtures.py wrote the fixtures with its code."""
 
 import csv
+import dataclasses
 import json
 import re
 
 import numpy as np
 import pytest
 import tomli_w
+from msgspec.structs import replace
 
 from cluster.compatibility.archives import FIXTURE_DIRECTORY, RUNS, extract_archive, extract_run
 from duotrain import api
 from duotrain.audit.log_audit import audit_directories
+from duotrain.config.job import DropoutSpec
 from duotrain.config.job_file import get_job_hash, load_job
 from duotrain.config.run_rules import RunRules
 from duotrain.data.preparation.cache import get_cache_path
@@ -208,6 +211,9 @@ def test_only_metrics_of_the_first_release_may_differ_from_a_replay(
     replayed = read_outputs(
         extract_run(f"{release}/server_only_finished", tmp_path).run_directory, False
     )
+    job = replayed.model.job  # A job with silo layers is private too if they have no weights.
+    job = replace(job, model=replace(job.model, silo=(DropoutSpec(),)))
+    replayed = replayed._replace(model=dataclasses.replace(replayed.model, job=job))
     stored = replayed._replace(validation={"loss": replayed.validation["loss"] + error})
     expected = None if is_accepted else "the validation's loss differ from the replay's"
     assert stored.describe_difference(replayed) == expected
