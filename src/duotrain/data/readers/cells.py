@@ -84,10 +84,11 @@ def decode_numbers(
     is_label: bool = False,
 ) -> Floats:
     """Return the column as float64 with NaN for null."""
-    column = simplify_type(column, location)
+    if not pa.types.is_binary(column.type):  # Bytes that parse as a number need no UTF-8 check.
+        column = simplify_type(column, location)
     if pa.types.is_temporal(column.type):
         raise location.create_error(0, f"the type {column.type} is not numeric; store a number")
-    if pa.types.is_string(column.type):
+    if column.type in (pa.string(), pa.binary()):
         column = _parse_numbers(column, decimal_mark or ".", location, is_label)
     numbers: Floats = pc.cast(column, pa.float64(), safe=False).to_numpy(zero_copy_only=False)
     return numbers
@@ -139,14 +140,16 @@ def _parse_numbers(
     try:
         return texts.cast(pa.float64())
     except pa.ArrowInvalid:
-        texts = pc.ascii_lower(pc.utf8_trim_whitespace(texts))
+        texts = pc.ascii_lower(pc.utf8_trim_whitespace(simplify_type(texts, location)))
     texts = pc.replace_substring(texts, "\N{MINUS SIGN}", "-")
     word_indexes = pc.index_in(texts, value_set=pa.array(_NUMBER_BY_WORD))
     texts = pc.coalesce(pa.array(_NUMBER_BY_WORD.values()).take(word_indexes), texts)
     is_number = pc.match_substring_regex(texts, _NUMBER_PATTERN).fill_null(True)
     location.refuse_cells(
         ~is_number.to_numpy(zero_copy_only=False),
-        lambda index: _describe_non_number(cells[index].as_py(), decimal_mark, is_label),
+        lambda index: _describe_non_number(
+            cells[index].cast(pa.string()).as_py(), decimal_mark, is_label
+        ),
     )
     return texts.cast(pa.float64())
 
