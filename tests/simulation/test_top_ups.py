@@ -2,11 +2,15 @@
 
 import math
 
+import msgspec
 import pytest
 
+from duotrain.commit.record import HASH_SIZE_BYTES
 from duotrain.coordinator.orchestrator import Orchestrator
+from duotrain.protocol import top_ups
 from duotrain.protocol.data_messages import Contribution
 from duotrain.protocol.messages import Failure
+from duotrain.training.placement.plan_history import PLANS_FILE_NAME, WITNESS_COUNT
 from simulation import deferral_schedules as schedules
 from simulation.network import SimulatedConnection
 from simulation.scenario import SERVER_NAMES, TOP_UP_FIELDS
@@ -55,6 +59,17 @@ def test_top_up_gets_the_terms_that_a_kept_bank_has_queued(monkeypatch, is_reset
             run.world.network.blocked_until.clear()
         run.advance_by(1, timeout_seconds=3 if is_reset else 0.9 * schedules.PAUSE_SECONDS)
         assert run.world.counters["top-up"] == 1
+
+
+def test_only_the_largest_silos_write_a_plan_in_which_the_witnesses_compute(monkeypatch):
+    monkeypatch.setattr(top_ups, "STORING_SILO_COUNT", WITNESS_COUNT)
+    with start_run(**TOP_UP_FIELDS, step_count=30) as run:
+        run.advance_by(3)
+        schedules.pause_at_point(run, "bank-013.0", "receive TaskWords")
+        run.check_end()
+        for index, silo in enumerate(run.world.silos):
+            content = silo.image.read_file(PLANS_FILE_NAME)[HASH_SIZE_BYTES:]
+            assert bool(msgspec.msgpack.decode(content)) == (index < WITNESS_COUNT)
 
 
 def test_random_schedules_with_top_ups_keep_the_promises():

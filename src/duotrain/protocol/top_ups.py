@@ -12,6 +12,8 @@ from duotrain.training.placement.run_layout import RunLayout
 from duotrain.training.row_memory import SLOW_CHUNK_ROW_COUNT
 
 MAX_ARCHIVE_BYTES = 2**27
+STORING_SILO_COUNT = 16
+"""The largest silos, which store each deferred plan. They include the witnesses."""
 
 
 def allows_top_ups(model: SplitModel, silo_count: int) -> bool:
@@ -40,6 +42,20 @@ def is_valid_top_up(model: SplitModel, layout: RunLayout, attempt: Attempt) -> b
         and kept_silos.isdisjoint(attempt.dealers)
         and has_witness_quorum(layout, participants - kept_silos)
     )
+
+
+def must_store_plan(
+    model: SplitModel, layout: RunLayout, attempt: Attempt, silo_index: int
+) -> bool:
+    """Return whether a silo that computes in a deferred step must first make its plan durable.
+
+    If a quorum of witnesses computes, a helper without its file needs no other silo's copy.
+    """
+    largest_silos = layout.silos_by_size[:STORING_SILO_COUNT]
+    if silo_index in largest_silos or not allows_top_ups(model, len(layout.table_sizes)):
+        return True
+    computing_silos = {i for i in largest_silos if attempt.row_counts[i]}
+    return not has_witness_quorum(layout, computing_silos.difference(attempt.kept_silos))
 
 
 def can_keep_terms(attempt: Attempt, base: Attempt) -> bool:

@@ -40,6 +40,7 @@ from duotrain.protocol.release_policy import (
     repeats_release,
 )
 from duotrain.protocol.sharing import derive_weight_seed, list_contributors
+from duotrain.protocol.top_ups import must_store_plan
 from duotrain.ring.prg import Seed
 from duotrain.ring.types import Words
 from duotrain.runtime.mailbox import Mailbox
@@ -129,7 +130,9 @@ class SiloAttempt:
         if not admit_attempt(context.plans, context.layout, attempt, context.follower.record):
             orchestrator.send(messages.Failure(attempt.id, PLAN_REFUSAL))
             return
-        if context.plans.needs_write(attempt.step, attempt.debts, attempt.row_counts):
+        if context.plans.needs_write(
+            attempt.step, attempt.debts, attempt.row_counts
+        ) and must_store_plan(context.model, context.layout, attempt, context.silo_index):
             await context.plan_writer.write_plans()
         if attempt.kind == "export":  # The dealt material alone completes some exports.
             await self._start_rows()

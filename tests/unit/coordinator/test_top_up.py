@@ -1,11 +1,14 @@
 """What the helper, the silos and the workers refuse of an orchestrator's top-up."""
 
+import itertools
+
 import pytest
 from msgspec.structs import replace
 
 from duotrain.protocol.messages import Attempt
-from duotrain.protocol.top_ups import can_keep_terms, is_valid_top_up
+from duotrain.protocol.top_ups import can_keep_terms, is_valid_top_up, must_store_plan
 from duotrain.training.model import SplitModel
+from duotrain.training.placement.plan_history import PlanHistory
 from duotrain.training.placement.run_layout import RunLayout
 from support.data_fixtures import create_job
 
@@ -64,3 +67,30 @@ def test_top_up_with_a_narrow_sum_has_no_more_participants_than_its_base():
     base = replace(BASE, participants=list(range(8)))
     assert can_keep_terms(TOP_UP, base)
     assert not can_keep_terms(replace(TOP_UP, sum_bit_count=48), replace(base, sum_bit_count=48))
+
+
+def list_storing_silos(layout, counts):
+    model, attempt = SplitModel(layout.job), replace(BASE, row_counts=counts)
+    return [i for i, n in enumerate(counts) if n and must_store_plan(model, layout, attempt, i)]
+
+
+@pytest.mark.parametrize(
+    ("late_silos", "end_index"), [([20], 16), ([0, 4], 16), ([0, 1, 4], 24), ([2, 3, 4, 5], 24)]
+)
+def test_helper_without_plans_needs_the_report_of_a_silo_that_stored_one(late_silos, end_index):
+    job = create_job(training={"batch_size": 500, "steps": 200, "straggler_policy": "defer"})
+    layout = RunLayout(job, list(range(2400, 2160, -10)), 1)
+    counts = PlanHistory().choose_plan(layout, 1, [], late_silos)
+    storing_silos = list_storing_silos(layout, counts)
+    assert storing_silos == [index for index in range(end_index) if index not in late_silos]
+    other_counts = PlanHistory().choose_plan(layout, 1, [], [7])
+    reports = [(index, []) for index in range(24) if index not in storing_silos]
+    assert not PlanHistory().admit_plan(layout, 1, [], other_counts, reports)
+    assert PlanHistory().admit_plan(
+        layout, 1, [], other_counts, zip(range(24), itertools.repeat([]))
+    )
+
+
+def test_every_silo_stores_its_plans_in_a_job_without_top_ups():
+    job = replace(JOB, mode="plaintext")
+    assert list_storing_silos(RunLayout(job, [100] * 20, 1), [5] * 20) == list(range(20))

@@ -5,9 +5,10 @@ step gives them a difference of sums. The step's plan without late silos is alwa
 never stored: `check_plan` has compared each deferred plan with it. So a step can always finish by
 waiting, and a run without late silos writes nothing.
 
-A sum exists only once the helper and every silo that computes in it have stored its plan. The
+A sum exists only once the helper and the silos that compute in it have stored its plan. The
 helper cannot tell a restored file from a current one, so each session also takes the silos' copies
 into account. Few silos compute in a top-up, so it needs most of the largest ones as witnesses.
+Where those compute, small silos keep the plan only in memory; see `must_store_plan`.
 """
 
 import contextlib
@@ -179,8 +180,7 @@ class PlanHistory:
 
 def list_witnesses(layout: RunLayout) -> list[int]:
     """Return the indexes of the largest silos, the largest first."""
-    sizes = layout.table_sizes
-    return sorted(range(len(sizes)), key=sizes.__getitem__, reverse=True)[:WITNESS_COUNT]
+    return layout.silos_by_size[:WITNESS_COUNT]
 
 
 def has_witness_quorum(layout: RunLayout, silo_indexes: Collection[int]) -> bool:

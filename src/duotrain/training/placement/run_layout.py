@@ -33,6 +33,12 @@ class RunLayout:
         topology = Topology(table_sizes, job.training.batch_size, worker_count, owner_count=1)
         self.routes = [[first for first, _ in pairs] for pairs in topology.routes]
 
+    @functools.cached_property
+    def silos_by_size(self) -> list[int]:
+        """The silos' indexes, the largest table first."""
+        sizes = self.table_sizes
+        return sorted(range(len(sizes)), key=sizes.__getitem__, reverse=True)
+
     def count_validation_rows(self, file_row_counts: Sequence[int]) -> list[int]:
         """Return each silo's count of held-out rows plus that of its validation file."""
         return [
