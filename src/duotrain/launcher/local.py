@@ -27,10 +27,11 @@ from duotrain.config.consortium import (
 from duotrain.config.job import Job, LinearSpec
 from duotrain.config.job_file import load_job
 from duotrain.config.run_rules import SETUP_VERSION
-from duotrain.data.sources.files import find_silo_files, find_validation_file, get_table_size
+from duotrain.data.sources.files import find_silo_files, find_validation_file
 from duotrain.errors import ConfigError, DuotrainError, StorageError
 from duotrain.inspection.status import RunStatus
 from duotrain.inspection.step_log import read_setup_version
+from duotrain.launcher.file_scans import SiloPaths, scan_small_files
 from duotrain.launcher.ports import reserve_addresses
 from duotrain.launcher.results import check_resumption, collect_result
 from duotrain.launcher.run_directory import (
@@ -49,15 +50,12 @@ from duotrain.net.proxies.http_proxy import DIRECT_ENVIRONMENT
 from duotrain.protocol.release_policy import PLAINTEXT_OPTION, SHARING_OPTION
 from duotrain.runtime.memory import check_local_memory
 from duotrain.runtime.open_files import check_file_limit
-from duotrain.runtime.options import CACHE_DIRECTORY_NAME
-from duotrain.storage.atomic_file import PRIVATE_DIRECTORY_MODE, create_directory
 from duotrain.system.resources import get_core_count
 from duotrain.training.continued_runs.continuation import read_storage_keys
 from duotrain.training.continued_runs.warm_start import check_output_directories
 from duotrain.training.model import SplitModel
 from duotrain.training.placement.topology import CHUNK_ROW_COUNT
 from duotrain.training.schedule import get_stop_step
-from duotrain.training.silo_rows.silo_data import SiloData
 
 POLL_INTERVAL_SECONDS = 0.04
 PRODUCTS_PER_WORKER = 3 * 2**23
@@ -65,8 +63,6 @@ PRODUCTS_PER_WORKER = 3 * 2**23
 TASKS_PER_WORKER = 16
 """Row tasks of one batch whose fixed cost justifies another worker (journal/local-launcher.md)."""
 CORES_PER_WORKER_PAIR = 3
-MAX_SMALL_FILE_BYTES = 2**21
-MAX_SCAN_THREAD_COUNT = 4
 MAX_WORKER_COUNT = 64
 
 
@@ -159,8 +155,7 @@ class Launcher:
             if not absent_names:  # A silo that is slow to start is not left out of a release.
                 for node in self._supervisor.nodes[: self._coordinator_count]:
                     node.command = [*node.command, "--absence-timeout", "inf"]
-            with ThreadPoolExecutor(MAX_SCAN_THREAD_COUNT) as executor:
-                list(executor.map(self._scan_small_files, self.silo_files))
+            scan_small_files(self.job, self._list_silo_paths(), lambda: self._is_stop_requested)
             consortium = self._create_consortium(addresses, absent_names)
             move_earlier_replicas(self._run, consortium.run, list(self.silo_files))
             write_consortium(self._run.consortium_path, consortium)
@@ -223,21 +218,13 @@ class Launcher:
             time.sleep(POLL_INTERVAL_SECONDS)
         return None
 
-    def _scan_small_files(self, name: str) -> None:
-        """Validate a small silo's files and fill its cache, as `duotrain check` would.
-
-        The silo then needs no child process, whose start would cost more than the scan itself.
-        """
-        paths = self.silo_files[name], self._validation_files[name]
-        if self._is_stop_requested or any(
-            path is not None and get_table_size(path) > MAX_SMALL_FILE_BYTES for path in paths
-        ):
-            return
-        create_directory(self._run.path / name, PRIVATE_DIRECTORY_MODE)
-        cache_directory = self._run.path / name / CACHE_DIRECTORY_NAME
-        # The silo itself reports and retries a failure of its disk.
-        with contextlib.suppress(StorageError):
-            SiloData(self.job, *paths, cache_directory, isolate=False).scan_files()
+    def _list_silo_paths(self) -> list[SiloPaths]:
+        return [
+            SiloPaths(
+                str(self.silo_files[name]), str(path) if path else None, str(self._run.path / name)
+            )
+            for name, path in self._validation_files.items()
+        ]
 
     def _get_replica_names(self, must_have_finished: bool) -> list[list[str]]:
         """Without a new step, only a replica's exit shows that its data gave its result file."""
