@@ -32,6 +32,10 @@ class StorageError(DuotrainError):
     """A state directory is locked, full, corrupt or belongs to another run."""
 
 
+class CorruptFileError(StorageError):
+    """The content of a state file does not match its checksum or its type."""
+
+
 class DiskFullError(StorageError):
     """A write failed for lack of space. Nothing was lost, and the operation can be retried."""
 

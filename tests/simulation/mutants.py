@@ -410,7 +410,7 @@ MUTANTS = {
     ),
     "lose_the_final_plan_at_a_restart": Mutant(
         "two different sums",
-        [Edit("coordinator.final_plan:FinalPlanStore._write_plan", "content, 0)", "content, 999)")],
+        [Edit("coordinator.final_plan:FinalPlanStore._write_plan", ".tobytes()", ".tobytes()[1:]")],
         run_script=deferral_schedules.lose_final_attempt,
     ),
     "accept_another_plan_than_the_final_one": Mutant(

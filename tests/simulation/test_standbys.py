@@ -374,7 +374,7 @@ def test_takeover_keeps_the_deferred_plans_of_the_open_step():
     admit_plan, calls = PlanHistory.admit_plan, []
 
     def record_call(plans, layout, step, debts, counts, reports=None):
-        if plans._is_durable and plans._path is not None:
+        if plans._is_durable and plans._file is not None:
             calls.append((step, list(counts), reports))
         return admit_plan(plans, layout, step, debts, counts, reports)
 

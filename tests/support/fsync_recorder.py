@@ -11,6 +11,7 @@ class FsyncRecorder:
         self._root = root.resolve()
         self._entries, self._contents = {}, {}
         monkeypatch.setattr(os, "fsync", self._record_fsync)
+        monkeypatch.setattr(os, "fdatasync", self._record_fsync)
 
     def is_durable(self, path):
         path = path.resolve()

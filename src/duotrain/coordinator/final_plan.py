@@ -7,17 +7,16 @@ step. So a silo gets one sum per step, although it unmasks that sum before the c
 import asyncio
 import contextlib
 import functools
-import os
 from collections.abc import Awaitable, Callable, Sequence
 from pathlib import Path
 
 import numpy as np
 
 from duotrain.commit.pending_writes import PendingWrites
-from duotrain.errors import DiskFullError, HaltError
+from duotrain.errors import CorruptFileError, DiskFullError, HaltError
 from duotrain.protocol.messages import FinalPlan
-from duotrain.storage.atomic_file import sync_path
-from duotrain.storage.state_directory import add_checksum, remove_checksum, translate_os_errors
+from duotrain.ring.types import WORD_BYTES
+from duotrain.storage.state_file import StateFile
 from duotrain.system.concurrency import create_thread_pool
 from duotrain.training.placement.run_layout import RunLayout
 
@@ -31,14 +30,13 @@ class FinalPlanStore:
         self.plan: FinalPlan | None = None
         self.replicate_plan: Callable[[], Awaitable[None]] = lambda: asyncio.sleep(0)
         """Returns once no standby could take over without `stored_plan`."""
-        self._path = state_directory / FINAL_PLAN_FILE_NAME
+        self._file = StateFile(state_directory / FINAL_PLAN_FILE_NAME, bytes)
         self._silo_count = silo_count
         self._writes = writes
         self._pool = create_thread_pool(1, "final-plan")
-        self._has_durable_entry = False
-        size_bytes = len(self._encode_plan(FinalPlan(0, [], [0] * silo_count)))
-        with translate_os_errors(self._path), contextlib.suppress(FileNotFoundError):
-            if content := remove_checksum(self._path.read_bytes()[:size_bytes]):
+        with contextlib.suppress(CorruptFileError):
+            content = self._file.read_value() or b""
+            if len(content) == WORD_BYTES * (1 + 2 * silo_count):
                 step, *words = np.frombuffer(content, "<i8").tolist()
                 debts, row_counts = words[:silo_count], words[silo_count:]
                 self.plan = FinalPlan(step, debts if any(debts) else [], row_counts)
@@ -60,21 +58,9 @@ class FinalPlanStore:
         self.plan = self.stored_plan = plan
         return self._writes.submit(self._pool, functools.partial(self._write_plan, plan))
 
-    def _encode_plan(self, plan: FinalPlan) -> bytes:
-        words = [plan.step, *(plan.debts or [0] * self._silo_count), *plan.row_counts]
-        return add_checksum(np.array(words, "<i8").tobytes())
-
     def _write_plan(self, plan: FinalPlan) -> bool:
-        content = self._encode_plan(plan)
-        with contextlib.suppress(DiskFullError), translate_os_errors(self._path):
-            descriptor = os.open(self._path, os.O_WRONLY | os.O_CREAT, 0o600)
-            try:
-                is_complete = os.pwrite(descriptor, content, 0) == len(content)
-                os.fdatasync(descriptor)
-            finally:
-                os.close(descriptor)
-            if not self._has_durable_entry:
-                sync_path(self._path.parent)
-                self._has_durable_entry = True
-            return is_complete
+        words = [plan.step, *(plan.debts or [0] * self._silo_count), *plan.row_counts]
+        with contextlib.suppress(DiskFullError):
+            self._file.overwrite_value(np.array(words, "<i8").tobytes())
+            return True
         return False

@@ -3,10 +3,8 @@
 import contextlib
 from pathlib import Path
 
-import msgspec
-
-from duotrain.storage.atomic_file import open_replacement
-from duotrain.storage.state_directory import add_checksum, read_checked_file
+from duotrain.errors import StorageError
+from duotrain.storage.state_file import StateFile
 
 PENDING_NODES_FILE_NAME = "pending-nodes.v1"
 
@@ -18,14 +16,12 @@ class PendingNodes:
     """The file only lengthens a wait, so a corrupt or unwritable one counts as empty."""
 
     def __init__(self, state_directory: Path) -> None:
-        self.keys: set[NodeKey] = set()
-        self._path = state_directory / PENDING_NODES_FILE_NAME
-        with contextlib.suppress(OSError, msgspec.DecodeError):
-            self.keys = msgspec.msgpack.decode(read_checked_file(self._path), type=set[NodeKey])
+        self._file = StateFile(state_directory / PENDING_NODES_FILE_NAME, list[NodeKey])
+        self.keys = set(self._file.read_cached_value() or ())
         self._stored_keys = set(self.keys)
 
     def store_changes(self) -> None:
         if self.keys != self._stored_keys:
             self._stored_keys = set(self.keys)
-            with contextlib.suppress(OSError), open_replacement(self._path) as file:
-                file.write(add_checksum(msgspec.msgpack.encode(sorted(self.keys))))
+            with contextlib.suppress(StorageError):
+                self._file.replace_value(sorted(self.keys))

@@ -10,20 +10,17 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import NamedTuple
 
-import msgspec
-
 from duotrain.config.run_table import RunId
-from duotrain.errors import ConfigError, quote_claim
+from duotrain.errors import ConfigError, CorruptFileError, StorageError, quote_claim
 from duotrain.monitoring.monitor import Monitor
 from duotrain.protocol.messages import Attempt, FailedCheck
-from duotrain.storage.atomic_file import PRIVATE_MODE, open_replacement, sync_path
+from duotrain.storage.atomic_file import PRIVATE_MODE, sync_path
 from duotrain.storage.state_directory import (
     LOCK_FILE_NAME,
     DirectoryLock,
-    add_checksum,
-    read_checked_file,
     translate_os_errors,
 )
+from duotrain.storage.state_file import StateFile
 from duotrain.training.passes import ROW_KINDS
 from duotrain.training.schedule import Kind
 
@@ -49,14 +46,16 @@ def read_failed_check(
     return None if content is None else (content.failure, content.reporter_name)
 
 
+def _get_file(state_directory: Path) -> StateFile[_Content]:
+    return StateFile(state_directory / FAILED_CHECK_FILE_NAME, _Content)
+
+
 def _read_content(state_directory: Path, party_name: str, run_id: RunId) -> _Content | None:
-    path = state_directory / FAILED_CHECK_FILE_NAME
     try:
-        with translate_os_errors(path), contextlib.suppress(FileNotFoundError, NotADirectoryError):
-            content = msgspec.msgpack.decode(read_checked_file(path), type=_Content)
-            if not content.run_id.differs_from(run_id):
-                return content
-    except msgspec.DecodeError:
+        content = _get_file(state_directory).read_value()
+        if content and not content.run_id.differs_from(run_id):
+            return content
+    except CorruptFileError:
         return _Content(FailedCheck(0, "a range check failed, and its file is corrupt"), party_name)
     for index, marker_run_id in sorted(_read_markers(state_directory).values()):
         if not marker_run_id.differs_from(run_id):
@@ -93,7 +92,7 @@ class FailedCheckFile:
         self._get_run_id = get_run_id
         self.failure: FailedCheck | None = None
         self._reporter_name = monitor.party_name
-        self._path = state_directory / FAILED_CHECK_FILE_NAME
+        self._file = _get_file(state_directory)
         self._monitor = monitor
         self._run_id = RunId()
         if stored := _read_content(state_directory, monitor.party_name, get_run_id()):
@@ -113,15 +112,14 @@ class FailedCheckFile:
         self._run_id = self._get_run_id()
         content = _Content(failure, reporter_name, self._run_id)
         try:
-            with open_replacement(self._path) as file:
-                file.write(add_checksum(msgspec.msgpack.encode(content)))
-        except OSError:
+            self._file.replace_value(content)
+        except StorageError:
             # An empty file needs no data block, and counts as a failure. If it cannot be created
             # either, the two other parties' files remain.
-            name = f"{self._path.name}.{failure.index}.{'-'.join(map(bytes.hex, content.run_id))}"
+            path, run_text = self._file.path, "-".join(map(bytes.hex, content.run_id))
             with contextlib.suppress(OSError):
-                self._path.with_name(name).touch(PRIVATE_MODE)
-                sync_path(self._path.parent)
+                path.with_name(f"{path.name}.{failure.index}.{run_text}").touch(PRIVATE_MODE)
+                sync_path(path.parent)
         return True
 
     def find_own_failure(self) -> tuple[FailedCheck, str] | None:

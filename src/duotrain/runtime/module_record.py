@@ -1,14 +1,14 @@
 """Keeps a run from resuming with other code behind its `torch` factories."""
 
+import contextlib
 from pathlib import Path
 
 from duotrain.commit.ledger import Ledger
 from duotrain.commit.record import get_setup_version
 from duotrain.config.job import Job
-from duotrain.errors import ConfigError
+from duotrain.errors import ConfigError, CorruptFileError
 from duotrain.nn.pytorch.module_fingerprint import compute_module_fingerprint, list_factories
-from duotrain.storage.output_file import replace_file
-from duotrain.storage.state_directory import add_checksum, read_checked_file, translate_os_errors
+from duotrain.storage.state_file import StateFile
 
 MODULE_FINGERPRINT_FILE_NAME = "module-fingerprint"
 
@@ -21,9 +21,9 @@ def check_module_record(state_directory: Path, job: Job, ledger: Ledger) -> None
     fingerprint = compute_module_fingerprint(job).encode()
     if not fingerprint:
         return
-    path = state_directory / MODULE_FINGERPRINT_FILE_NAME
-    with translate_os_errors(path):
-        recorded = bytes(read_checked_file(path)) if ledger.record_count and path.exists() else b""
+    file, recorded = StateFile(state_directory / MODULE_FINGERPRINT_FILE_NAME, bytes), None
+    with contextlib.suppress(CorruptFileError):
+        recorded = file.read_value() if ledger.record_count else None
     if recorded == fingerprint:
         return
     factories, causes = " or ".join(list_factories(job)), []
@@ -31,7 +31,7 @@ def check_module_record(state_directory: Path, job: Job, ledger: Ledger) -> None
     # Setup versions 1 and 2 had the gradients of model format 2, and 1 stored no fingerprint.
     if (setup := ledger.get_latest("setup")) and get_setup_version(setup) < 3:
         earlier_fingerprint = compute_module_fingerprint(job, is_format_2=True).encode()
-    if recorded not in (b"", earlier_fingerprint):
+    if recorded not in (None, earlier_fingerprint):
         causes.append(
             f"the code of {factories} computes other values than it did when the run in "
             f"{state_directory} started; restore that code and its PyTorch version, or start a "
@@ -45,4 +45,4 @@ def check_module_record(state_directory: Path, job: Job, ledger: Ledger) -> None
         )
     if causes:
         raise ConfigError(". If the code is unchanged, ".join(causes))
-    replace_file(path, add_checksum(fingerprint))
+    file.replace_value(fingerprint)

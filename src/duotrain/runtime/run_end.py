@@ -5,11 +5,10 @@ import contextlib
 from collections.abc import Callable
 from pathlib import Path
 
-import msgspec
-
+from duotrain.errors import StorageError
 from duotrain.protocol.messages import RunEnded
-from duotrain.storage.atomic_file import sync_path
-from duotrain.storage.state_directory import add_checksum, read_checked_file
+from duotrain.storage.atomic_file import PUBLIC_MODE
+from duotrain.storage.state_file import StateFile
 
 RUN_END_FILE_NAME = "finished.v1"
 POLL_SECONDS = 0.1
@@ -20,38 +19,32 @@ class RunEndFile:
 
     def __init__(self, state_directory: Path, job_hash: bytes) -> None:
         self.run_end: RunEnded | None = None
-        self._path = state_directory / RUN_END_FILE_NAME
+        self._file = _get_file(state_directory)
         self._job_hash = job_hash
-        if (content := _read_content(self._path)) and content[0] == job_hash:
+        if (content := self._file.read_cached_value()) and content[0] == job_hash:
             self.run_end = content[1]
 
     def store(self, run_end: RunEnded) -> None:
         if run_end != self.run_end:
             self.run_end = run_end
-            with contextlib.suppress(OSError):
-                encoded = msgspec.msgpack.encode((self._job_hash, run_end))
-                self._path.write_bytes(add_checksum(encoded))
-                sync_path(self._path)
-                sync_path(self._path.parent)
+            with contextlib.suppress(StorageError):
+                self._file.overwrite_value((self._job_hash, run_end))
 
     def remove(self) -> None:
         if self.run_end is not None:
             self.run_end = None
-            with contextlib.suppress(OSError):
-                self._path.unlink()
-                sync_path(self._path.parent)
+            with contextlib.suppress(StorageError):
+                self._file.remove_file()
 
 
 def has_ended_at(state_directory: Path, record_hash: bytes) -> bool:
     """Return whether the node has stored that no step can follow this record."""
-    content = _read_content(state_directory / RUN_END_FILE_NAME)
+    content = _get_file(state_directory).read_cached_value()
     return content is not None and content[1].is_final and content[1].record_hash == record_hash
 
 
-def _read_content(path: Path) -> tuple[bytes, RunEnded] | None:
-    with contextlib.suppress(OSError, msgspec.DecodeError):
-        return msgspec.msgpack.decode(read_checked_file(path), type=tuple[bytes, RunEnded])
-    return None
+def _get_file(state_directory: Path) -> StateFile[tuple[bytes, RunEnded]]:
+    return StateFile(state_directory / RUN_END_FILE_NAME, tuple[bytes, RunEnded], PUBLIC_MODE)
 
 
 async def wait_until_idle(is_active: Callable[[], object], timeout_seconds: float) -> None:

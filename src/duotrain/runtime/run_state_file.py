@@ -6,9 +6,9 @@ from typing import Generic, TypeVar
 import msgspec
 
 from duotrain.config.job_file import get_job_hash
+from duotrain.errors import CorruptFileError
 from duotrain.runtime.options import NodeOptions
-from duotrain.storage.output_file import replace_file
-from duotrain.storage.state_directory import add_checksum, read_checked_file, translate_os_errors
+from duotrain.storage.state_file import StateFile
 
 Value = TypeVar("Value")
 
@@ -18,17 +18,13 @@ class RunStateFile(Generic[Value]):
 
     def __init__(self, options: NodeOptions, file_name: str, default: Value) -> None:
         self.value = default
-        self._path = options.state_directory / file_name
+        self._file = StateFile(options.state_directory / file_name, tuple[bytes, bytes])
         self._key = options.consortium.run.bind_job_hash(get_job_hash(options.job))
-        ignored_errors = contextlib.suppress(FileNotFoundError, msgspec.DecodeError)
-        with translate_os_errors(self._path), ignored_errors:
-            content = read_checked_file(self._path)
-            key, encoded = msgspec.msgpack.decode(content, type=tuple[bytes, bytes])
-            if key == self._key:
-                self.value = msgspec.msgpack.decode(encoded, type=type(default))
+        with contextlib.suppress(CorruptFileError, msgspec.DecodeError):
+            if (content := self._file.read_value()) and content[0] == self._key:
+                self.value = msgspec.msgpack.decode(content[1], type=type(default))
 
     def store_value(self, value: Value) -> None:
         """Raise StorageError, and keep the previous value, unless the new one is durable."""
-        content = msgspec.msgpack.encode((self._key, msgspec.msgpack.encode(value)))
-        replace_file(self._path, add_checksum(content))
+        self._file.replace_value((self._key, msgspec.msgpack.encode(value)))
         self.value = value

@@ -11,8 +11,6 @@ from itertools import count
 from pathlib import Path
 from typing import ClassVar
 
-from blake3 import blake3
-
 from duotrain.errors import DiskFullError, StorageError
 from duotrain.storage.atomic_file import create_directory, sync_path
 
@@ -38,24 +36,6 @@ def translate_os_errors(path: Path | str) -> Iterator[None]:
         raise StorageError(
             f"Cannot access {path} ({error.strerror}); check its permissions and its disk."
         ) from error
-
-
-def add_checksum(content: bytes) -> bytes:
-    return blake3(content).digest() + content
-
-
-def read_checked_file(path: Path) -> memoryview:
-    """A killed process may have left the file readable but not durable, so this fsyncs it."""
-    sync_path(path)
-    sync_path(path.parent)
-    return remove_checksum(path.read_bytes())
-
-
-def remove_checksum(checked_content: bytes) -> memoryview:
-    """Return the content that `add_checksum` was given, or nothing if it is corrupt."""
-    data = memoryview(checked_content)
-    checksum, content = data[: blake3.digest_size], data[blake3.digest_size :]
-    return content if blake3(content).digest() == checksum else data[:0]
 
 
 def quarantine_files(state_directory: Path, paths: Iterable[Path]) -> None:

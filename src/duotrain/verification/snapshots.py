@@ -10,8 +10,7 @@ from duotrain.config.job import Job
 from duotrain.errors import DiskFullError, StorageError
 from duotrain.reference.fixed_point import RunSnapshot
 from duotrain.ring.types import Words
-from duotrain.storage.output_file import replace_file
-from duotrain.storage.state_directory import add_checksum, remove_checksum, translate_os_errors
+from duotrain.storage.state_file import StateFile
 from duotrain.training.schedule import ChainHead
 
 MAX_INTERVAL_STEPS = 25
@@ -32,7 +31,9 @@ class SnapshotStore:
     """A missing or damaged snapshot, or one of another head, only costs time."""
 
     def __init__(self, directory: Path, job: Job, head_hash: bytes) -> None:
-        self._paths = [directory / f"snapshot-{index}.v1" for index in range(SLOT_COUNT)]
+        self._files = [
+            StateFile(directory / f"snapshot-{index}.v1", _Content) for index in range(SLOT_COUNT)
+        ]
         self._head_hash = head_hash
         self._interval = min(job.get_checkpoint_interval(), MAX_INTERVAL_STEPS)
         if job.data.sparse_parameter_count:  # A snapshot has the whole tables.
@@ -40,7 +41,7 @@ class SnapshotStore:
             self._interval = max(self._interval, TABLE_INTERVAL_FACTOR * step_count)
 
     def list_steps(self) -> list[int]:
-        return [item.position.step for item in map(self._read_content, self._paths) if item]
+        return [item.position.step for item in map(self._read_content, self._files) if item]
 
     def is_due(self, step: int) -> bool:
         return step % self._interval == 0
@@ -51,30 +52,25 @@ class SnapshotStore:
             self._head_hash, snapshot.position, snapshot.silo_state.tobytes(), values
         )
         with contextlib.suppress(DiskFullError):
-            path = self._get_path(snapshot.position.step)
-            replace_file(path, add_checksum(msgspec.msgpack.encode(content)))
+            self._get_file(snapshot.position.step).replace_value(content)
 
     def read_snapshot(self, step: int) -> RunSnapshot:
-        path = self._get_path(step)
-        if (content := self._read_content(path)) is None or content.position.step != step:
-            raise StorageError(f"{path} has changed; start this node again").mark_transient()
+        file = self._get_file(step)
+        if (content := self._read_content(file)) is None or content.position.step != step:
+            raise StorageError(f"{file.path} has changed; start this node again").mark_transient()
         values = {name: _decode_words(data) for name, data in content.server_values.items()}
         return RunSnapshot(content.position, _decode_words(content.silo_state), values)
 
     def remove_snapshots(self) -> None:
-        for path in self._paths:
-            with translate_os_errors(path):
-                path.unlink(missing_ok=True)
+        for file in self._files:
+            file.remove_file()
 
-    def _get_path(self, step: int) -> Path:
-        return self._paths[step // self._interval % SLOT_COUNT]
+    def _get_file(self, step: int) -> StateFile[_Content]:
+        return self._files[step // self._interval % SLOT_COUNT]
 
-    def _read_content(self, path: Path) -> _Content | None:
-        with contextlib.suppress(OSError, msgspec.DecodeError):
-            content = msgspec.msgpack.decode(remove_checksum(path.read_bytes()), type=_Content)
-            if content.head_hash == self._head_hash:
-                return content
-        return None
+    def _read_content(self, file: StateFile[_Content]) -> _Content | None:
+        content = file.read_cached_value()
+        return content if content and content.head_hash == self._head_hash else None
 
 
 def _decode_words(data: bytes) -> Words:

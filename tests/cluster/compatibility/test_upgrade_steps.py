@@ -21,7 +21,7 @@ from duotrain.data.sources.files import find_silo_files
 from duotrain.errors import ConfigError, DataError
 from duotrain.nn.pytorch.module_fingerprint import compute_module_fingerprint
 from duotrain.runtime.module_record import MODULE_FINGERPRINT_FILE_NAME, check_module_record
-from duotrain.storage.state_directory import add_checksum
+from duotrain.storage.state_file import add_checksum
 from support.cluster_harness import create_workspace, run_cli, write_job
 from support.data_fixtures import create_job
 

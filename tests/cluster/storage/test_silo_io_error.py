@@ -11,16 +11,16 @@ pytestmark = pytest.mark.cluster
 
 NODE_SCRIPT = """
 import errno, os, sys
-from duotrain.storage import output_file
+from duotrain.storage import state_file
 from duotrain.cli.main import run_command
 
-def open_replacement(path, mode, open_file=output_file.open_replacement):
+def open_replacement(path, mode, open_file=state_file.open_replacement):
     if path.name == "own-metrics.v1":
         raise OSError(errno.EIO, os.strerror(errno.EIO))
     return open_file(path, mode=mode)
 
 if any(argument.endswith("run/bank-000") for argument in sys.argv):
-    output_file.open_replacement = open_replacement
+    state_file.open_replacement = open_replacement
     if process_id := os.fork():  # As an operator would, restart the silo with a repaired disk.
         os.waitpid(process_id, 0)
         os.execv(sys.executable, [sys.executable, "-m", "duotrain", *sys.argv[2:]])

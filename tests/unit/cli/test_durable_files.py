@@ -9,7 +9,6 @@ import pytest
 from duotrain.launcher.run_directory import RunDirectory
 from duotrain.monitoring.monitor import Monitor
 from duotrain.storage.atomic_file import open_replacement
-from duotrain.storage.state_directory import add_checksum, read_checked_file
 from support.fsync_recorder import FsyncRecorder
 
 
@@ -70,13 +69,6 @@ def test_command_outputs_are_durable(recorder, tmp_path, invoke, create_consorti
     ):
         assert invoke(*arguments).exit_status == 0
         assert recorder.list_volatile_paths(tmp_path) == []
-
-
-def test_checked_file_is_durable_once_read(recorder, tmp_path):
-    path = tmp_path / "finished.v1"
-    path.write_bytes(add_checksum(b"content"))
-    assert read_checked_file(path) == b"content"
-    assert recorder.is_durable(path)
 
 
 @pytest.mark.parametrize("has_locks", [True, False])

@@ -7,8 +7,8 @@ import pytest
 
 from duotrain.config.run_table import RunId
 from duotrain.protocol.messages import FailedCheck
-from duotrain.runtime import failed_checks
 from duotrain.runtime.failed_checks import FailedCheckFile, clear_failed_check
+from duotrain.storage import state_file
 from duotrain.storage.state_directory import LOCK_FILE_NAME
 
 FAILURE = FailedCheck(3, "a weight is too large")
@@ -17,7 +17,7 @@ RUN_ID = RunId(b"j" * 32, b"s" * 32)
 
 def record_on_full_disk(directory, failure, get_run_id=RunId):
     error = OSError(errno.ENOSPC, "No space left on device")
-    with mock.patch.object(failed_checks, "open_replacement", side_effect=error):
+    with mock.patch.object(state_file, "open_replacement", side_effect=error):
         file = FailedCheckFile(directory, mock.Mock(), get_run_id)
         assert file.record_failure(failure, "bank-a")
 

@@ -10,6 +10,7 @@ from duotrain.model_file import MODEL_FILE_NAME
 from duotrain.protocol.messages import SessionConfig
 from duotrain.silo.state_files import release_store
 from duotrain.storage.state_directory import create_disk_full_error
+from duotrain.storage.state_file import StateFile
 from support.follower_harness import JOB, FakeChain
 
 PRIVATE_JOB = JOB | {"model": JOB["model"] | {"silo": []}}
@@ -52,7 +53,7 @@ def test_validation_names_its_step_record_after_any_replay(tmp_path, indexes):
 
 def simulate_full_disk():
     error = create_disk_full_error(release_store.RELEASE_FILE_NAME)
-    return mock.patch.object(release_store, "replace_file", side_effect=error)
+    return mock.patch.object(StateFile, "replace_value", side_effect=error)
 
 
 def read_stored_release(chain):

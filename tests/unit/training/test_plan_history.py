@@ -7,7 +7,7 @@ import pytest
 from duotrain.data.batching.deferral import plan_step
 from duotrain.data.synthetic.generator import divide_rows
 from duotrain.errors import StorageError
-from duotrain.storage import output_file
+from duotrain.storage import state_file
 from duotrain.training.placement.plan_history import PLANS_FILE_NAME, PlanHistory
 from duotrain.training.placement.run_layout import RunLayout
 from support.data_fixtures import create_job
@@ -133,7 +133,7 @@ def test_silo_with_a_full_disk_takes_part_and_reports_no_outdated_plans(tmp_path
     assert admit_plan(history, 0, 1)
     with monkeypatch.context() as patch:
         error = OSError(errno.ENOSPC, "")
-        patch.setattr(output_file, "open_replacement", mock.Mock(side_effect=error))
+        patch.setattr(state_file, "open_replacement", mock.Mock(side_effect=error))
         history.write_file()
     assert len(history.get_report()) == 2
     assert PlanHistory(tmp_path).get_report() is None

@@ -11,7 +11,7 @@ from duotrain.commit.chain import Entry, StoredChain, create_entry, iterate_link
 from duotrain.commit.errors import InvalidChainError
 from duotrain.commit.persistence.retention import RetainedEntries
 from duotrain.commit.record import decode_header
-from duotrain.storage.state_directory import add_checksum, remove_checksum
+from duotrain.storage.state_file import add_checksum, remove_checksum
 
 RETAINED_INDEXES_NAME = "retained_indexes"
 UNCOPIED_INDEXES_NAME = "uncopied_indexes"

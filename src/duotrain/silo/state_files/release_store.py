@@ -12,7 +12,7 @@ from duotrain.commit.record import Record, compute_record_hash
 from duotrain.config.job import Job
 from duotrain.config.job_file import get_job_hash
 from duotrain.config.run_table import RunId
-from duotrain.errors import ConfigError
+from duotrain.errors import ConfigError, CorruptFileError
 from duotrain.model_file import (
     CONTINUATION_FILE_NAME,
     MODEL_FILE_NAME,
@@ -27,7 +27,8 @@ from duotrain.protocol.messages import ModelExport
 from duotrain.protocol.release_policy import Ancestors
 from duotrain.storage.atomic_file import sync_path
 from duotrain.storage.output_file import replace_file
-from duotrain.storage.state_directory import add_checksum, read_checked_file, translate_os_errors
+from duotrain.storage.state_directory import translate_os_errors
+from duotrain.storage.state_file import StateFile
 
 RELEASE_FILE_NAME = "release.v1"
 
@@ -100,8 +101,7 @@ class ReleaseStore:
     def write_changes(self) -> None:
         """Make the content durable. After an error, the next call writes it again."""
         if self._is_dirty:
-            encoded = add_checksum(msgspec.msgpack.encode(self._content))
-            replace_file(self._state_directory / RELEASE_FILE_NAME, encoded)
+            _get_file(self._state_directory).replace_value(self._content)
             self._is_dirty = False
 
     def has_outputs(self, export_hash: bytes) -> bool:
@@ -221,11 +221,16 @@ def read_verified_result(state_directory: Path, export_hash: bytes) -> dict[str,
     return {}
 
 
+def _get_file(state_directory: Path) -> StateFile[_Content]:
+    return StateFile(state_directory / RELEASE_FILE_NAME, _Content)
+
+
 def _read_content(state_directory: Path, job: Job | None = None, run_hash: bytes = b"") -> _Content:
     """If the file is missing, corrupt or of another run, result.json gives the released step."""
-    path, result = state_directory / RELEASE_FILE_NAME, read_result(state_directory)
-    with translate_os_errors(path), contextlib.suppress(FileNotFoundError, msgspec.DecodeError):
-        content = msgspec.msgpack.decode(read_checked_file(path), type=_Content)
+    content, result = None, read_result(state_directory)
+    with contextlib.suppress(CorruptFileError):
+        content = _get_file(state_directory).read_value()
+    if content is not None:
         stored_id = RunId(content.job_hash, content.run_hash)
         if job is None or not stored_id.differs_from(RunId(get_job_hash(job), run_hash)):
             return content

@@ -9,7 +9,6 @@ snapshot changed. So with several slices, the state is a sequence of linked snap
 
 import asyncio
 import contextlib
-import os
 import random
 import time
 from collections.abc import Callable, Mapping, Sequence
@@ -18,7 +17,6 @@ from typing import TypeVar
 
 import msgspec
 import numpy as np
-from blake3 import blake3
 
 from duotrain.commit.record import Record, compute_record_hash
 from duotrain.commit.silo_head import HEAD_FILE_NAME, SiloHead
@@ -26,7 +24,7 @@ from duotrain.config.consortium import Consortium, is_loopback_host
 from duotrain.errors import DiskFullError, StorageError
 from duotrain.ring.types import WORD_BYTES, Floats, Words
 from duotrain.storage.atomic_file import sync_path
-from duotrain.storage.state_directory import read_checked_file, translate_os_errors
+from duotrain.storage.state_file import StateFile
 from duotrain.system.concurrency import create_thread_pool
 from duotrain.training.model import SplitModel
 from duotrain.training.silo_state import SiloState
@@ -79,7 +77,10 @@ class SnapshotStore:
         element_count = model.checkpoint_slices.element_count
         self._slices = TableSlices.divide(element_count, model.checkpoint_row_count)
         slot_indexes = range(self._slices.slice_count + 1)
-        self._paths = [state_directory / SLOT_FILE_NAME.format(index) for index in slot_indexes]
+        self._files = [
+            StateFile(state_directory / SLOT_FILE_NAME.format(index), Snapshot)
+            for index in slot_indexes
+        ]
         state_bytes = WORD_BYTES * model.count_checkpoint_words(self._slices)
         self._interval_seconds = get_snapshot_interval(state_bytes, consortium)
         is_sliced = self._slices.slice_count > 1
@@ -105,17 +106,17 @@ class SnapshotStore:
         """
         headers = {}
         end_index = head.index if head and setup_hash else 0
-        for slot_index, path in enumerate(self._paths):
-            snapshot = _read_snapshot(path) if end_index else None
+        for slot_index, file in enumerate(self._files):
+            snapshot = file.read_cached_value() if end_index else None
             if snapshot and snapshot.record.index < end_index and snapshot.setup_hash == setup_hash:
                 headers[slot_index] = _remove_words(snapshot)
             else:
-                self._remove_file(path)
+                file.remove_file()
         newest = None
         for slot_index in _select_sequence(headers, self._slices.slice_count):
-            path = self._paths[slot_index]
-            if (newest := _read_snapshot(path)) is None:
-                reason = f"{path} has changed; start this silo again"
+            file = self._files[slot_index]
+            if (newest := file.read_cached_value()) is None:
+                reason = f"{file.path} has changed; start this silo again"
                 raise StorageError(reason).mark_transient()
             state.load_checkpoint(
                 np.frombuffer(newest.checkpoint, np.int64),
@@ -123,7 +124,7 @@ class SnapshotStore:
                 self._slices.get_span(newest.slice_index),
                 list(map(self._decode_change, newest.changes)),
             )
-            self._slot_index = (slot_index + 1) % len(self._paths)
+            self._slot_index = (slot_index + 1) % len(self._files)
             self._slice_index = (newest.slice_index + 1) % self._slices.slice_count
             self._loaded_record = self._previous_record = newest.record
         return newest
@@ -136,8 +137,8 @@ class SnapshotStore:
             and record.index == loaded.index + 1
             and record.parent_hash != compute_record_hash(loaded)
         ):
-            for path in self._paths:
-                self._remove_file(path)
+            for file in self._files:
+                file.remove_file()
             raise StorageError(
                 f"the snapshot of step {loaded.step} in {self._state_directory} is not of the "
                 "servers' chain, and has been removed; start this silo again"
@@ -148,15 +149,9 @@ class SnapshotStore:
         try:
             return write_files()
         except DiskFullError:
-            for path in self._paths if self._slices.slice_count > 1 else ():
-                self._remove_file(path)
+            for file in self._files if self._slices.slice_count > 1 else ():
+                file.remove_file()
             raise
-
-    def _remove_file(self, path: Path) -> None:
-        if path.exists():
-            with translate_os_errors(path):
-                path.unlink()
-                sync_path(self._state_directory)
 
     def is_due(self) -> bool:
         """A random first interval keeps silos from writing during the same step."""
@@ -198,18 +193,12 @@ class SnapshotStore:
 
     def _write_snapshot(self, snapshot: Snapshot, updates: Sequence[TableUpdate]) -> None:
         """A snapshot is usable only with a newer head, so the head is made durable too."""
-        with contextlib.suppress(OSError, MemoryError):
+        with contextlib.suppress(OSError, StorageError, MemoryError):
             changes = list(map(self._encode_change, updates))
-            content = msgspec.msgpack.encode(msgspec.structs.replace(snapshot, changes=changes))
+            snapshot = msgspec.structs.replace(snapshot, changes=changes)
             sync_path(self._state_directory / HEAD_FILE_NAME)
-            descriptor = os.open(self._paths[self._slot_index], os.O_WRONLY | os.O_CREAT, 0o600)
-            with os.fdopen(descriptor, "wb") as file:
-                file.writelines([blake3(content).digest(), content])  # `add_checksum` copies.
-                file.flush()
-                file.truncate()
-                os.fdatasync(descriptor)
-            sync_path(self._state_directory)
-            self._slot_index = (self._slot_index + 1) % len(self._paths)
+            self._files[self._slot_index].overwrite_value(snapshot)
+            self._slot_index = (self._slot_index + 1) % len(self._files)
 
     def _encode_change(self, update: TableUpdate) -> memoryview:
         """The size is fixed, so that the duration of a write does not show the category count."""
@@ -242,9 +231,3 @@ def _select_sequence(headers: Mapping[int, Snapshot], slice_count: int) -> list[
 
 def _remove_words(snapshot: Snapshot) -> Snapshot:
     return msgspec.structs.replace(snapshot, checkpoint=memoryview(b""), changes=())
-
-
-def _read_snapshot(path: Path) -> Snapshot | None:
-    with contextlib.suppress(OSError, msgspec.DecodeError):
-        return msgspec.msgpack.decode(read_checked_file(path), type=Snapshot)
-    return None

@@ -3,10 +3,10 @@
 import contextlib
 from pathlib import Path
 
-from duotrain.errors import DataError
+from duotrain.errors import DataError, StorageError
 from duotrain.ring.prg import FINGERPRINT_BYTES, Seed
-from duotrain.storage.atomic_file import sync_path
-from duotrain.storage.state_directory import add_checksum, read_checked_file
+from duotrain.storage.atomic_file import PUBLIC_MODE
+from duotrain.storage.state_file import StateFile
 
 TABLE_DIGEST_FILE_NAME = "table-digest.v1"
 
@@ -22,9 +22,9 @@ class TableDigestFile:
     """Without a valid file, only the servers can confirm that the inputs are unchanged."""
 
     def __init__(self, state_directory: Path, table_digest: bytes) -> None:
-        self._path = state_directory / TABLE_DIGEST_FILE_NAME
+        self._file = _get_file(state_directory)
         self._table_digest = table_digest
-        self._stored_digest, self._stored_version = _read_content(self._path)
+        self._stored_digest, self._stored_version = _read_content(self._file)
 
     def has_digest(self) -> bool:
         return bool(self._stored_digest)
@@ -36,8 +36,8 @@ class TableDigestFile:
         """Return whether a digest is stored. Raise DataError if it is that of other inputs."""
         if self.has_other_digest():
             raise DataError(
-                f"the run in {self._path.parent} has finished, and this silo's data differs from "
-                "the data that this run began with; to train on the new data, start a new run "
+                f"the run in {self._file.path.parent} has finished, and this silo's data differs "
+                "from the data that this run began with; to train on the new data, start a new run "
                 "with empty state directories, or else restore the data files, warm-start file "
                 "and identity"
             )
@@ -50,21 +50,21 @@ class TableDigestFile:
         """
         has_version = setup_version in (0, self._stored_version)
         if self._stored_digest != self._table_digest or not has_version:
-            with contextlib.suppress(OSError):
+            with contextlib.suppress(StorageError):
                 version_suffix = bytes([setup_version]) if setup_version else b""
-                self._path.write_bytes(add_checksum(self._table_digest + version_suffix))
-                sync_path(self._path)
-                sync_path(self._path.parent)
+                self._file.overwrite_value(self._table_digest + version_suffix)
                 self._stored_digest, self._stored_version = self._table_digest, setup_version
 
 
 def read_stored_setup_version(state_directory: Path) -> int:
     """Return the setup version under which the stored digest was computed, or 0 if unknown."""
-    return _read_content(state_directory / TABLE_DIGEST_FILE_NAME)[1]
+    return _read_content(_get_file(state_directory))[1]
 
 
-def _read_content(path: Path) -> tuple[bytes, int]:
-    content = b""
-    with contextlib.suppress(OSError):
-        content = bytes(read_checked_file(path))
+def _get_file(state_directory: Path) -> StateFile[bytes]:
+    return StateFile(state_directory / TABLE_DIGEST_FILE_NAME, bytes, PUBLIC_MODE)
+
+
+def _read_content(file: StateFile[bytes]) -> tuple[bytes, int]:
+    content = file.read_cached_value() or b""
     return content[:FINGERPRINT_BYTES], int.from_bytes(content[FINGERPRINT_BYTES:])

@@ -13,7 +13,8 @@ from duotrain.nn.metrics.summary import compute_metrics, get_curve
 from duotrain.ring.types import Words
 from duotrain.storage.atomic_file import PUBLIC_MODE, sync_path
 from duotrain.storage.output_file import replace_file
-from duotrain.storage.state_directory import add_checksum, read_checked_file, translate_os_errors
+from duotrain.storage.state_directory import translate_os_errors
+from duotrain.storage.state_file import StateFile
 
 VALIDATION_FILE_NAME = "validation.jsonl"
 REWOUND_VALIDATION_FILE_NAME = "validation-before-rewind.jsonl"
@@ -35,7 +36,7 @@ class ValidationLog:
         self._job = job
         self._path = state_directory / VALIDATION_FILE_NAME
         self._rewound_path = state_directory / REWOUND_VALIDATION_FILE_NAME
-        self._own_path = state_directory / OWN_METRICS_FILE_NAME
+        self._own_file = StateFile(state_directory / OWN_METRICS_FILE_NAME, bytes)
         entries, self._can_append = _read_entries(self._path)
         self._steps = {entry.attempt: entry.step for entry in entries}
         self._last_step = entries[-1].step if entries else 0
@@ -43,8 +44,8 @@ class ValidationLog:
         self._own_metrics = {
             item.attempt: item.own for item in _read_entries(self._rewound_path)[0]
         }
-        with contextlib.suppress(OSError, msgspec.DecodeError):
-            self._own_metrics |= msgspec.json.decode(read_checked_file(self._own_path))
+        with contextlib.suppress(msgspec.DecodeError):
+            self._own_metrics |= msgspec.json.decode(self._own_file.read_cached_value() or b"{}")
 
     def get_extent(self) -> tuple[int, bytes]:
         """Return the number of entries, and the attempt ID of the newest."""
@@ -72,7 +73,7 @@ class ValidationLog:
         self._own_metrics |= metrics
         with contextlib.suppress(DiskFullError):
             self.write_entries()  # One of them may hold the metrics that are replaced next.
-            replace_file(self._own_path, add_checksum(msgspec.json.encode(metrics)))
+            self._own_file.replace_value(msgspec.json.encode(metrics))
 
     def restore_own_metrics(self, attempt_id: bytes, own: dict[str, float]) -> None:
         """Call before `add_entry` with the servers' copy, which is empty if they have none."""

@@ -27,11 +27,9 @@ from duotrain.data.batching.deferral import (
     can_fill_batch,
     plan_step,
 )
-from duotrain.errors import DiskFullError
+from duotrain.errors import CorruptFileError, DiskFullError
 from duotrain.ring.types import Words
-from duotrain.storage.atomic_file import sync_path
-from duotrain.storage.output_file import replace_file
-from duotrain.storage.state_directory import add_checksum, read_checked_file, translate_os_errors
+from duotrain.storage.state_file import StateFile
 from duotrain.training.placement.run_layout import RunLayout
 
 PLANS_FILE_NAME = "deferred-plans.v1"
@@ -64,16 +62,16 @@ class PlanHistory:
 
     def __init__(self, state_directory: Path | None = None, is_durable: bool = True) -> None:
         self._is_durable = is_durable
-        self._path = None if state_directory is None else state_directory / PLANS_FILE_NAME
+        self._file: StateFile[list[_Entry]] | None = None
         self._entries: list[_Entry] = []
         self._written_entries: list[_Entry] = []
         self._is_corrupt = False
-        if self._path is not None and self._path.exists():
-            with translate_os_errors(self._path):
-                content = read_checked_file(self._path)
-            self._is_corrupt = not content
-            if content:
-                self._entries = msgspec.msgpack.decode(content, type=list[_Entry])
+        if state_directory is not None:
+            self._file = StateFile(state_directory / PLANS_FILE_NAME, list[_Entry])
+            try:
+                self._entries = self._file.read_value() or []
+            except CorruptFileError:
+                self._is_corrupt = True
 
     def choose_plan(
         self, layout: RunLayout, step: int, debts: Sequence[int], late_silos: Collection[int]
@@ -130,7 +128,7 @@ class PlanHistory:
 
     def create_file(self) -> None:
         """Call at a silo's start, because `write_file` cannot create one on a full disk."""
-        if self._path is not None and not self._path.exists():
+        if self._file is not None and not self._file.path.exists():
             with contextlib.suppress(DiskFullError):
                 self._write_entries(self._entries)
 
@@ -140,11 +138,7 @@ class PlanHistory:
         try:
             self._write_entries(entries)
         except DiskFullError:
-            path = cast("Path", self._path)
-            with translate_os_errors(path):
-                path.write_bytes(b"")
-                sync_path(path)
-                sync_path(path.parent)
+            cast("StateFile[list[_Entry]]", self._file).invalidate_value()
         self._written_entries = entries
 
     def get_report(self) -> PlanReport:
@@ -155,8 +149,8 @@ class PlanHistory:
         self._entries = [entry for entry in self._entries if entry.step > committed_step]
 
     def _write_entries(self, entries: list[_Entry]) -> None:
-        if self._path is not None:
-            replace_file(self._path, add_checksum(msgspec.msgpack.encode(entries)))
+        if self._file is not None:
+            self._file.replace_value(entries)
 
     def _list_plans(self, step: int, debts: Sequence[int]) -> list[list[int]]:
         key = step, list(debts)
