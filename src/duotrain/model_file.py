@@ -21,7 +21,7 @@ from blake3 import blake3
 
 from duotrain.compatibility.positional_split import SplitHistory, remove_unreliable_holdouts
 from duotrain.config.job import Job
-from duotrain.config.run_rules import CATEGORY_VERSION, RunRules
+from duotrain.config.run_rules import RunRules
 from duotrain.data.cell_forms import ColumnForm
 from duotrain.data.statistics import Statistics
 from duotrain.errors import ConfigError
@@ -167,7 +167,7 @@ def save_model(path: Path, model: Model, state: TrainingState | None = None) -> 
         untrained_columns=statistics.untrained_columns,
         row_fingerprint=statistics.row_fingerprint,
         module_fingerprint=model.module_fingerprint,
-        hashes_canonical_text=job.category_version > 1,
+        hashes_canonical_text=job.get_rules().uses_canonical_text,
         split_history=model.split_history,
         tied_tensors=model.tied_tensors,
         earlier_fingerprints=statistics.earlier_fingerprints,
@@ -291,13 +291,10 @@ def resolve_run_rules(job: Job, setup_version: int) -> Job:
 
     From version 3, a warm start keeps the category version with which its file was trained.
     """
-    if setup_version < 3:
-        category_version = setup_version
-    elif job.model.warm_start is None:
-        category_version = CATEGORY_VERSION if setup_version >= 6 else 3
-    else:
-        category_version = read_model(Path(job.model.warm_start)).job.category_version
-    return job.replace_rules(RunRules(setup_version, category_version))
+    rules = RunRules.from_setup_version(setup_version)
+    if rules.inherits_from_warm_start and job.model.warm_start is not None:
+        rules = RunRules(setup_version, read_model(Path(job.model.warm_start)).job.category_version)
+    return job.replace_rules(rules)
 
 
 def read_split_history(job: Job) -> SplitHistory | None:
@@ -305,7 +302,9 @@ def read_split_history(job: Job) -> SplitHistory | None:
     if job.model.warm_start is None or job.get_rules().hashes_holdout:
         return None
     model = read_model(Path(job.model.warm_start))
-    if model.split_history is not None and model.job.setup_version < 5 <= job.setup_version:
+    is_reliable = model.job.get_rules().has_reliable_split_history
+    needs_removal = job.get_rules().has_reliable_split_history and not is_reliable
+    if model.split_history is not None and needs_removal:
         return remove_unreliable_holdouts(
             model.split_history, model.statistics.row_fingerprint is not None
         )

@@ -33,20 +33,19 @@ class LegacyEncoder:
     """The versions are those of the run or model; see `RunRules`."""
 
     def __init__(self, spec: CategoricalSpec, rules: RunRules) -> None:
-        self.category_version = category_version = rules.category_version
-        self.uses_canonical_text = category_version > 1
-        self._normalize = NORMALIZER_BY_VERSION[category_version]
+        self.rules = rules
+        self._normalize = NORMALIZER_BY_VERSION[rules.category_version]
         self.has_listed_values = spec.buckets is None
         self._buckets = spec.buckets
         values = spec.values or ()
         self._other_index = len(values)
         self.listed_indexes = (
             index_listed_values(values, self._normalize)
-            if self.uses_canonical_text
+            if self.rules.uses_canonical_text
             else {normalize_code(value): index for index, value in enumerate(values)}
         )
         self.listed_by_folded_text = {self._fold_text(text): text for text in self.listed_indexes}
-        if rules.setup_version >= 5 and is_boolean_list(set(self.listed_indexes)):
+        if rules.refuses_boolean_synonyms and is_boolean_list(set(self.listed_indexes)):
             pairs = list(DIGIT_BY_BOOLEAN_WORD.items())
             for text, synonym in pairs + [(digit, word) for word, digit in pairs]:
                 if listed_text := self.listed_by_folded_text.get(text):
@@ -61,14 +60,14 @@ class LegacyEncoder:
         if not text or self.is_listed(text):
             return None
         return self.listed_by_folded_text.get(
-            self._fold_text(self._normalize(text) if self.category_version > 2 else text)
+            self._fold_text(self._normalize(text) if self.rules.normalizes_cell_forms else text)
         )
 
     def encode_cells(self, cells: Iterable[object]) -> list[int]:
         """Return the category index of each cell, where None is null."""
         if self._buckets is None:
             return [self._find_listed_index(text) for text in map(_convert_to_text, cells)]
-        normalize = normalize_hashed_cell if self.category_version > 2 else self._normalize
+        normalize = normalize_hashed_cell if self.rules.normalizes_cell_forms else self._normalize
         # An integer's text is canonical already, and integer IDs are most of the distinct cells.
         texts = (
             str(cell) if type(cell) is int else normalize(_convert_to_text(cell)) for cell in cells
@@ -83,7 +82,7 @@ class LegacyEncoder:
 
     def _fold_text(self, text: str) -> str:
         """Remove the differences that may or may not make two texts different categories."""
-        if not self.uses_canonical_text:
+        if not self.rules.uses_canonical_text:
             return fold_characters(normalize_code(text)).rstrip(".")
         folded = fold_characters(text).rstrip(".").replace(",", ".")
         return {"true": "1", "false": "0"}.get(folded) or self._normalize(folded)
@@ -121,11 +120,13 @@ class LegacyDecoder:
         counter: CategoryCounter | None,
     ) -> Words:
         encoder, distinct = self._encoder, find_distinct_cells(column, location)
-        cells, positions = _convert_cells(distinct, encoder.category_version), distinct.positions
+        cells, positions = _convert_cells(distinct, encoder.rules), distinct.positions
         # A listed column refuses a comma for a point below, as a misspelled value.
-        if decimal_mark is None and (encoder.category_version < 3 or encoder.has_listed_values):
+        if decimal_mark is None and (
+            not encoder.rules.normalizes_cell_forms or encoder.has_listed_values
+        ):
             decimal_mark = "."
-        if decimal_mark != "." and encoder.uses_canonical_text:
+        if decimal_mark != "." and encoder.rules.uses_canonical_text:
             _replace_decimal_commas(cells, positions, encoder, location, decimal_mark)
         for position, cell in enumerate(cells if encoder.has_listed_values else ()):
             if (listed_value := encoder.find_misspelled_value(cell)) is not None:
@@ -166,7 +167,7 @@ class LegacyDecoder:
                 message = (
                     f"{cells[distinct.positions[index]]!a} and other notations of that value are "
                     f"different categories in this model, which has category version "
-                    f"{encoder.category_version}; write it as the training files did, "
+                    f"{encoder.rules.category_version}; write it as the training files did, "
                     "or train a new model"
                 )
                 logging.getLogger(__name__).warning("%s", location.create_error(index, message))
@@ -182,7 +183,7 @@ def _replace_decimal_commas(
     """Give the numbers among the distinct `cells` a decimal point, in place."""
     for position, cell in enumerate(cells):
         text = cell.strip() if isinstance(cell, str) and "," in cell else ""
-        if text and encoder.category_version > 2:
+        if text and encoder.rules.normalizes_cell_forms:
             text = normalize_cell(text)
         if not text or not re.fullmatch(NUMBER_WITH_MARK, text) or encoder.is_listed(text):
             continue
@@ -196,15 +197,15 @@ def _replace_decimal_commas(
         cells[position] = text.replace(",", ".")
 
 
-def _convert_cells(distinct: DistinctCells, category_version: int) -> list[object]:
+def _convert_cells(distinct: DistinctCells, rules: RunRules) -> list[object]:
     cells, stored_type = distinct.cells, distinct.stored_type
     if pa.types.is_time(stored_type) or (
-        category_version == 1 and pa.types.is_temporal(stored_type)
+        not rules.uses_canonical_text and pa.types.is_temporal(stored_type)
     ):
         return list(cells.cast(pa.string()).to_pylist())
-    if category_version == 3 or not pa.types.is_floating(stored_type):
+    if rules.normalizes_cell_forms or not pa.types.is_floating(stored_type):
         return convert_cells(distinct)
-    if category_version == 1:
+    if not rules.uses_canonical_text:
         return list(cells.to_pylist())
     # The shortest text in the stored width is "0.1", where float64 gives 0.10000000149.
     narrow_type = np.dtype(f"float{stored_type.bit_width}").type

@@ -41,7 +41,8 @@ class EagerFunction:
         with translate_factory_errors(source):
             self._function = create_function(source)
         # Layers pass on the gradient of the summed loss, whereas PyTorch passes that of the mean.
-        self._gradient_divisor = job.training.batch_size if job.setup_version == 5 else 1
+        is_averaged = job.get_rules().averages_module_gradient
+        self._gradient_divisor = job.training.batch_size if is_averaged else 1
         self._probe = _BackwardProbe(self._function, draw_probe_inputs(source))
 
     def forward(

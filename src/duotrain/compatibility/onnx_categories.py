@@ -54,13 +54,13 @@ def add_legacy_indexes(
     """Return the int64 index of each of `raw_texts`, and whether the text is invalid."""
     encoder = LegacyEncoder(spec, builder.model.job.get_rules())
     texts = _add_code_normalization(builder, raw_texts)
-    if encoder.category_version > 2:
+    if encoder.rules.normalizes_cell_forms:
         texts = _add_time_normalization(builder, texts, encoder.listed_indexes)
     if spec.values is None:
-        if encoder.category_version > 2:
+        if encoder.rules.normalizes_cell_forms:
             texts = _add_comma_normalization(builder, texts)
         texts = add_replacement(builder, texts, create_word_pattern(NULL_TEXTS), "")
-        is_invalid = _add_form_check(builder, texts, encoder.uses_canonical_text)
+        is_invalid = _add_form_check(builder, texts, encoder.rules.uses_canonical_text)
         return add_bucket_indexes(builder, texts, spec.category_count), is_invalid
     indexes = add_index_lookup(builder, texts, encoder.listed_indexes, len(spec.values))
     is_unlisted = builder.add_node("Equal", indexes, builder.add_constant(len(spec.values)))
@@ -153,7 +153,10 @@ def _add_comma_normalization(builder: GraphBuilder, texts: str) -> str:
 
 def _add_form_check(builder: GraphBuilder, texts: str, requires_nfc: bool) -> str:
     """Match the texts that the normalization of the model's category version would change."""
-    add_node, is_canonical_text = builder.add_node, builder.model.job.category_version > 1
+    add_node, is_canonical_text = (
+        builder.add_node,
+        builder.model.job.get_rules().uses_canonical_text,
+    )
     is_typed = add_match(
         builder, texts, TYPED_TEXT_PATTERN if is_canonical_text else INTEGER_PATTERN
     )
@@ -168,7 +171,7 @@ def _add_form_check(builder: GraphBuilder, texts: str, requires_nfc: bool) -> st
         is_candidate = add_match(builder, texts, NFC_CANDIDATE_PATTERN)
         candidates = add_selection(builder, is_candidate, texts)
         flags.append(add_match(builder, candidates, *create_non_nfc_patterns()))
-    if builder.model.job.category_version > 2:
+    if builder.model.job.get_rules().normalizes_cell_forms:
         flags.append(add_match(builder, texts, create_cell_form_pattern()))
     return builder.add_any(*flags)
 
@@ -176,7 +179,7 @@ def _add_form_check(builder: GraphBuilder, texts: str, requires_nfc: bool) -> st
 def _add_invalid_timestamp_match(builder: GraphBuilder, texts: str) -> str:
     """Match texts like "0000-00-00 00:00:00", which no normalization changes."""
     add_node = builder.add_node
-    valid_pattern = create_valid_timestamp_pattern(builder.model.job.category_version)
+    valid_pattern = create_valid_timestamp_pattern(builder.model.job.get_rules())
     is_invalid = add_node("Not", add_match(builder, texts, valid_pattern))
     is_invalid = add_node("Or", is_invalid, add_match(builder, texts, OUT_OF_RANGE_PATTERN))
     return add_node("And", is_invalid, add_match(builder, texts, TIMESTAMP_PATTERN))

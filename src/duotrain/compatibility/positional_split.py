@@ -79,12 +79,16 @@ def resolve_split(job: Job, row_counts: Mapping[str, int], earlier: SplitHistory
     if fraction and (changed_names or has_higher_fraction):
         return Split(new_segments, None)
     joined = _cut_rows(create_segments(job, sum(new_counts.values())), new_counts)
-    if departed and new_counts.keys() - renamed.keys() and job.setup_version >= 5:
+    if (
+        departed
+        and new_counts.keys() - renamed.keys()
+        and job.get_rules().has_reliable_split_history
+    ):
         # A new name may have any row of a departed silo, and this run then trains on it.
         joined, departed = _remove_holdout(joined), _remove_holdout(departed)
         if len(renamed) < len(departed):  # In a merger or a split, counts can match by chance.
             renamed = {}
-    if job.setup_version >= 3:
+    if job.get_rules().inherits_from_warm_start:
         joined |= renamed
     silos = {name: retained.get(name) or joined[name] for name in row_counts}
     history = SplitHistory(min(fraction, earlier.validation_fraction), silos, departed)

@@ -26,7 +26,7 @@ FINGERPRINT_BITS = _TERM_BITS - DISCARDED_BITS
 def count_fingerprints(job: Job) -> int:
     if job.get_rules().hashes_holdout:
         return 1
-    if job.setup_version < 3 or not job.data.validation_fraction:
+    if not job.get_rules().has_row_fingerprint or not job.data.validation_fraction:
         return 0
     return 1 if job.model.warm_start is None else 2
 

@@ -15,6 +15,7 @@ from duotrain.config.category_text import (
     TYPED_TEXT_PATTERN,
 )
 from duotrain.config.category_values import VALID_DATE_PATTERN
+from duotrain.config.run_rules import RunRules
 from duotrain.inference.onnx.text import (
     create_class,
     escape_character,
@@ -55,10 +56,10 @@ NFC_CANDIDATE_PATTERN = r"(?s).*[^\x{0}-\x{2ff}].*"
 _HANGUL_SUFFIXES = r"[\x{1161}-\x{1175}\x{11a8}-\x{11c2}]"
 
 
-def create_valid_timestamp_pattern(category_version: int) -> str:
+def create_valid_timestamp_pattern(rules: RunRules) -> str:
     """Match the timestamps whose date, time and offset exist, in any year."""
     time = r"(?:[01][0-9]|2[0-3]):[0-5][0-9](?::[0-5][0-9])?(?:\.[0-9]+)?"
-    if category_version > 2:
+    if rules.normalizes_cell_forms:
         time += r"|24:00(?::00)?(?:\.0+)?"
     return f"{VALID_DATE_PATTERN}[T ](?:{time}){_ZONE}"
 

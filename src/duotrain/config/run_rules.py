@@ -1,6 +1,7 @@
 """The rules that a run keeps from its start, whichever release continues it or scores its model.
 
-docs/storage.md lists the setup versions, and docs/data-files.md the category versions.
+Only this module interprets a version number; other code tests a named rule. docs/storage.md lists
+the setup versions, and docs/compatibility.md the category versions.
 """
 
 from typing import Annotated
@@ -9,6 +10,7 @@ import msgspec
 
 SETUP_VERSION = 6
 CATEGORY_VERSION = 4
+_CATEGORY_VERSION_BY_SETUP_VERSION = {1: 1, 2: 2, 3: 3, 4: 3, 5: 3, SETUP_VERSION: CATEGORY_VERSION}
 
 SetupVersionNumber = Annotated[int, msgspec.Meta(ge=1, le=SETUP_VERSION)]
 CategoryVersionNumber = Annotated[int, msgspec.Meta(ge=1, le=CATEGORY_VERSION)]
@@ -20,6 +22,96 @@ class RunRules(msgspec.Struct, frozen=True):
     setup_version: SetupVersionNumber = SETUP_VERSION
     category_version: CategoryVersionNumber = CATEGORY_VERSION
     """Selects the mapping of cells to category indexes. A warm start keeps that of its file."""
+
+    @classmethod
+    def from_setup_version(cls, setup_version: int) -> "RunRules":
+        """Return the rules of a run without a warm start."""
+        return cls(setup_version, _CATEGORY_VERSION_BY_SETUP_VERSION[setup_version])
+
+    @property
+    def uses_canonical_text(self) -> bool:
+        """Whether a typed cell and its text, such as a date, are the same category."""
+        return self.category_version >= 2
+
+    @property
+    def normalizes_cell_forms(self) -> bool:
+        """Whether padding, quotes, durations and extension types leave a category unchanged."""
+        return self.category_version >= 3
+
+    @property
+    def folds_categories(self) -> bool:
+        """Whether letter case, typography and a writer's notation leave a category unchanged."""
+        return self.category_version >= 4
+
+    @property
+    def has_tagged_setup(self) -> bool:
+        """Whether the attempt ID of the setup record ends with its position tag."""
+        return self.setup_version >= 2
+
+    @property
+    def marks_null_statistics(self) -> bool:
+        """Whether the model file has ALL_NULL_STD, and not 1, for an all-null numeric column."""
+        return self.setup_version >= 2
+
+    @property
+    def has_complete_module_gradients(self) -> bool:
+        """Whether a module's gradients include checkpointing, hooks and parameters in a list."""
+        return self.setup_version >= 3
+
+    @property
+    def checks_single_rows(self) -> bool:
+        """Whether each row's term of a module's weight gradient has a range check."""
+        return self.setup_version >= 3
+
+    @property
+    def checks_resolution(self) -> bool:
+        """Whether small gradients get more fraction bits, and too coarse ones are refused."""
+        return self.setup_version >= 3
+
+    @property
+    def flags_untrained_columns(self) -> bool:
+        """Whether the setup releases which columns have no value at any silo."""
+        return self.setup_version >= 3
+
+    @property
+    def has_row_fingerprint(self) -> bool:
+        """Whether the setup of a job with `validation_fraction` releases a hash of its rows."""
+        return self.setup_version >= 3
+
+    @property
+    def inherits_from_warm_start(self) -> bool:
+        """Whether a warm start keeps its file's category version, and renamed silos' holdouts."""
+        return self.setup_version >= 3
+
+    @property
+    def fills_partition_nulls(self) -> bool:
+        """Whether a directory `name=value` supplies the nulls of the Parquet column `name`."""
+        return self.setup_version >= 3
+
+    @property
+    def has_fine_histograms(self) -> bool:
+        """Whether histograms have full resolution, and are omitted for too many classes."""
+        return self.setup_version >= 3
+
+    @property
+    def has_sub_bins(self) -> bool:
+        """Whether a validation refines its histograms into sub-bins."""
+        return self.setup_version >= 4
+
+    @property
+    def has_reliable_split_history(self) -> bool:
+        """Whether a new silo loses its holdout if it may have the rows of a departed one."""
+        return self.setup_version >= 5
+
+    @property
+    def refuses_boolean_synonyms(self) -> bool:
+        """Whether `true` counts as a misspelling of a listed `1`, and the reverse."""
+        return self.setup_version >= 5
+
+    @property
+    def averages_module_gradient(self) -> bool:
+        """Whether a module's backward pass gets the gradient of the mean loss, not of the sum."""
+        return self.setup_version >= 5
 
     @property
     def captures_modules(self) -> bool:
@@ -35,11 +127,6 @@ class RunRules(msgspec.Struct, frozen=True):
     def requires_release_step(self) -> bool:
         """Whether a private job's early release needs `run.release_step`, also without a table."""
         return self.setup_version >= 6
-
-    @property
-    def folds_categories(self) -> bool:
-        """Whether letter case, typography and a writer's notation leave a category unchanged."""
-        return self.category_version >= 4
 
     @property
     def compares_cell_forms(self) -> bool:

@@ -14,11 +14,6 @@ MAX_EXTRA_GRADIENT_BITS = 20  # The silo layers' gradient sum then has up to 60 
 MAX_WEIGHT_LIMIT = 512  # Leaves the server weights 11 fraction bits in products.
 
 
-def checks_resolution(job: Job) -> bool:
-    """A run with an earlier setup version keeps the arithmetic that it began with."""
-    return job.setup_version >= 3
-
-
 def get_max_resolution(job: Job) -> float:
     """Return the largest unit to which the servers' optimizer may round a mean gradient."""
     spec, batch_size = job.training.optimizer, job.training.batch_size
@@ -49,7 +44,9 @@ def get_extra_gradient_bits(job: Job) -> int:
     Weights within MAX_LOST_BITS of 1 gain none, because stored runs depend on their scales.
     """
     weight_bits = -get_loss_scale_bits(job)
-    is_scaled = MAX_LOST_BITS < weight_bits <= MAX_EXTRA_GRADIENT_BITS and checks_resolution(job)
+    is_scaled = (
+        MAX_LOST_BITS < weight_bits <= MAX_EXTRA_GRADIENT_BITS and job.get_rules().checks_resolution
+    )
     return weight_bits if is_scaled else 0
 
 

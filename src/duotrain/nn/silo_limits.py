@@ -19,7 +19,7 @@ import numpy as np
 from duotrain.config.job import MAX_WIDTH, Job, MseSpec
 from duotrain.data.rows import FEATURE_FRACTION_BITS
 from duotrain.errors import RangeError
-from duotrain.nn.resolution import checks_resolution, get_extra_gradient_bits, get_loss_scale_bits
+from duotrain.nn.resolution import get_extra_gradient_bits, get_loss_scale_bits
 from duotrain.ring.kernels import get_row_maxima, get_row_norms, round_shift
 from duotrain.ring.types import Words
 
@@ -84,7 +84,7 @@ class BackwardPlan:
         self.row_bits = min(24, 32 - batch_bits) - (job.get_gradient_scale().bit_length() - 1)
         self.row_bits += get_extra_gradient_bits(job)
         is_coarse = self.row_bits + get_loss_scale_bits(job) < _MIN_UNDITHERED_BITS
-        self.dither_seed = job.seed if is_coarse and checks_resolution(job) else None
+        self.dither_seed = job.seed if is_coarse and job.get_rules().checks_resolution else None
         """Set if rounding to nearest would erase the small gradients of the frequent class."""
         self.activation_bits = ACTIVATION_FRACTION_BITS - self._headroom_bits
         self.weight_bits = WEIGHT_FRACTION_BITS - self._headroom_bits

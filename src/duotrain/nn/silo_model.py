@@ -134,7 +134,7 @@ class SiloModel:
                 return LayerNorm(name, eps, *add_layer_norm_parameters(self.layout, name, width))
             case TorchSpec(out_features=out_features):
                 module = TorchModule(self._job, name, spec, width, self.layout)
-                return TorchLayer(module, checks_single_rows=self._job.setup_version >= 3)
+                return TorchLayer(module, self._job.get_rules().checks_single_rows)
 
     def create_initial_weights(self) -> Floats:
         """Return the weights that the job's seed determines. A warm start replaces them."""

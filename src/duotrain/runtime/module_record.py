@@ -6,6 +6,7 @@ from pathlib import Path
 from duotrain.commit.ledger import Ledger
 from duotrain.commit.record import get_setup_version
 from duotrain.config.job import Job
+from duotrain.config.run_rules import RunRules
 from duotrain.errors import ConfigError, CorruptFileError
 from duotrain.nn.pytorch.module_fingerprint import compute_module_fingerprint, list_factories
 from duotrain.storage.state_file import StateFile
@@ -28,8 +29,8 @@ def check_module_record(state_directory: Path, job: Job, ledger: Ledger) -> None
         return
     factories, causes = " or ".join(list_factories(job)), []
     earlier_fingerprint = fingerprint
-    # Setup versions 1 and 2 had the gradients of model format 2, and 1 stored no fingerprint.
-    if (setup := ledger.get_latest("setup")) and get_setup_version(setup) < 3:
+    setup = ledger.get_latest("setup")  # A run of setup version 1 stored no fingerprint.
+    if setup and not RunRules(get_setup_version(setup)).has_complete_module_gradients:
         earlier_fingerprint = compute_module_fingerprint(job, is_format_2=True).encode()
     if recorded not in (None, earlier_fingerprint):
         causes.append(

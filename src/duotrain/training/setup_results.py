@@ -114,7 +114,7 @@ def decode_statistics(job: Job, released: Words, earlier: Statistics | None) -> 
         return earlier
     statistics = earlier or compute_statistics(job, released[: span.start])
     # A silo loads its snapshot before it knows the run's version, so the size may differ.
-    if job.setup_version < 3 or len(released) != count_setup_words(job):
+    if not job.get_rules().flags_untrained_columns or len(released) != count_setup_words(job):
         return Statistics(statistics.mean, statistics.std)
     flags = zip(_list_flagged_columns(job), released[span.start : span.stop], strict=True)
     untrained_columns = tuple(
@@ -170,7 +170,7 @@ def decode_weight_totals(job: Job, released: Words) -> WeightTotals | None:
 
 
 def _list_flagged_columns(job: Job) -> list[str]:
-    return list(get_null_values(job)) if job.setup_version >= 3 else []
+    return list(get_null_values(job)) if job.get_rules().flags_untrained_columns else []
 
 
 def _get_flag_span(job: Job) -> range:

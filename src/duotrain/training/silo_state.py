@@ -74,7 +74,7 @@ class SiloState:
             self.model_refusal = self.model_refusal or find_holdout_refusal(job, earlier_model)
             self._warm_statistics = statistics = complete_statistics(job, earlier_model)
             self.warm_start_digest += statistics.mean.tobytes() + statistics.std.tobytes()
-            if job.setup_version >= 3:
+            if job.get_rules().inherits_from_warm_start:
                 self.warm_start_digest += msgspec.msgpack.encode(
                     (job.category_version, statistics.untrained_columns, statistics.row_fingerprint)
                 )

@@ -17,7 +17,7 @@ def find_differing_columns(model: Model, replayed: Model) -> tuple[str, ...]:
     """Return the columns whose statistics differ. They change the scores, but not the digest."""
     actual, expected = model.statistics, replayed.statistics
     differs = actual.std != expected.std
-    if model.job.setup_version == 1:  # Model format 1 stores 1 for an all-null column.
+    if not model.job.get_rules().marks_null_statistics:
         differs &= (actual.std != 1) | (expected.std != ALL_NULL_STD)
     differs |= actual.mean != expected.mean
     names = set(actual.untrained_columns or ()) ^ set(expected.untrained_columns or ())

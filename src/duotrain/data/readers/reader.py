@@ -210,9 +210,10 @@ def _read_cells(
     batch_row_count = min(
         2 ** round(math.log2(_BATCH_VALUE_COUNT / len(names))), _MAX_BATCH_ROW_COUNT
     )
+    rules = job.get_rules()
     try:
         if is_parquet_table(path):
-            extension_names = set(names if job.category_version > 2 else ())
+            extension_names = set(names if rules.normalizes_cell_forms else ())
             yield from read_parquet_cells(
                 path,
                 names,
@@ -220,8 +221,8 @@ def _read_cells(
                 signature,
                 extension_names,
                 numeric_names=job.data.numeric,
-                fills_nulls=job.setup_version > 2,
-                reads_intervals=job.get_rules().folds_categories,
+                fills_nulls=rules.fills_partition_nulls,
+                reads_intervals=rules.folds_categories,
             )
         elif is_csv_file(path):
             target_names = [job.data.label, job.data.weight] if has_labels else []
@@ -232,7 +233,7 @@ def _read_cells(
                 batch_row_count,
                 signature,
                 keeps_null_rows=not has_labels,  # A row of nulls is a valid row to score.
-                quote_aware_columns=job.data.categorical if job.category_version > 2 else None,
+                quote_aware_columns=job.data.categorical if rules.normalizes_cell_forms else None,
             )
         else:
             raise DataError(f"{path}: unknown file type; save the table as {SUPPORTED_FORMS}")

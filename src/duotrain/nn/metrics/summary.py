@@ -69,7 +69,7 @@ def count_refined_classes(job: Job) -> int:
 
     Sub-bins need the summary before its commit, and under `defer` no silo may unmask such a sum.
     """
-    if job.setup_version < 4 or job.training.straggler_policy == "defer":
+    if not job.get_rules().has_sub_bins or job.training.straggler_policy == "defer":
         return 0
     count = _get_histogram_count(job)
     return count if count <= _MAX_REFINED_CLASS_COUNT else 0
@@ -202,11 +202,13 @@ def _has_ranking_metrics(job: Job) -> bool:
 
 def _get_histogram_count(job: Job) -> int:
     count = 0 if isinstance(job.model.loss, MseSpec) else job.get_output_width()
-    return count if count <= _MAX_RANKED_CLASS_COUNT or job.setup_version < 3 else 0
+    return (
+        count if count <= _MAX_RANKED_CLASS_COUNT or not job.get_rules().has_fine_histograms else 0
+    )
 
 
 def _get_resolution_bits(job: Job) -> int:
-    if job.setup_version >= 3:
+    if job.get_rules().has_fine_histograms:
         return _MAX_RESOLUTION_BITS
     class_bits = (job.get_output_width() - 1).bit_length()
     return min(_MAX_RESOLUTION_BITS, _RESOLUTION_BITS_BUDGET - class_bits)

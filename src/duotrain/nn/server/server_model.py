@@ -19,7 +19,6 @@ from duotrain.nn.layers import Tape
 from duotrain.nn.optimizers.server import Precision, ServerOptimizer
 from duotrain.nn.resolution import (
     MAX_WEIGHT_LIMIT,
-    checks_resolution,
     count_lost_bits,
     find_scale_refusal,
 )
@@ -66,7 +65,7 @@ def _plan_arithmetic(job: Job, input_width: int, needs_cut_gradient: bool) -> _A
     """
     plan = plan_server_layers(job, input_width, needs_cut_gradient)
     cheapest = _Arithmetic(plan, _create_optimizer(job, plan, Precision.NARROW))
-    if not checks_resolution(job):
+    if not job.get_rules().checks_resolution:
         return cheapest
     if refusal := find_scale_refusal(job):
         return cheapest._replace(refusal=refusal)

@@ -125,7 +125,9 @@ class ReleaseStore:
         if not self._content.export_hash:
             with contextlib.suppress(ConfigError):
                 job = read_model(self._state_directory / MODEL_FILE_NAME).job
-                return job.category_version == 2 and bool(job.data.categorical)
+                rules = job.get_rules()
+                is_ambiguous = rules.uses_canonical_text and not rules.normalizes_cell_forms
+                return is_ambiguous and bool(job.data.categorical)
         return False
 
     @contextlib.contextmanager
