@@ -16,6 +16,7 @@ from typing import Any
 
 from duotrain.commit.ledger import Ledger
 from duotrain.commit.record import is_in_roster
+from duotrain.compatibility.omitted_validation import upgrade_run_end
 from duotrain.config.job_file import get_job_hash
 from duotrain.coordinator.pending_nodes import NodeKey, PendingNodes
 from duotrain.coordinator.silos.record_stream import SiloLink
@@ -57,6 +58,7 @@ class Shutdown:
         self._monitor = monitor
         end_key = options.consortium.run.bind_job_hash(get_job_hash(options.job))
         self._file = RunEndFile(options.state_directory, end_key)
+        upgrade_run_end(self._file, options, ledger, self._is_orchestrator)
         self._run_end = self._file.run_end
         stop_step = get_stop_step(options.job, options.stop_step)
         if self._run_end and not self._run_end.is_final and self._run_end.step != stop_step:

@@ -67,7 +67,7 @@ def confirm_validations(
         Finding(
             "model",
             f"step {item['step']} in {state_directory / VALIDATION_FILE_NAME} is from another run, "
-            "or from before a rewind; remove the file and finish the run with this silo",
+            "or from before a rewind; run this silo with an empty --state-dir to rebuild it",
         )
         for item in validations
         if item.get("attempt") not in attempts and item["step"] < stop_step

@@ -24,6 +24,10 @@ class RunEndFile:
         if (content := self._file.read_cached_value()) and content[0] == job_hash:
             self.run_end = content[1]
 
+    @property
+    def path(self) -> Path:
+        return self._file.path
+
     def store(self, run_end: RunEnded) -> None:
         if run_end != self.run_end:
             self.run_end = run_end

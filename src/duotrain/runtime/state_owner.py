@@ -3,7 +3,7 @@
 from pathlib import Path
 
 from duotrain.errors import ConfigError
-from duotrain.monitoring.status_files import STATUS_FILE, read_node_status
+from duotrain.monitoring.status_files import read_node_status
 
 
 def check_state_owner(state_directory: Path, party_name: str, *roles: str) -> None:
@@ -16,5 +16,5 @@ def check_state_owner(state_directory: Path, party_name: str, *roles: str) -> No
         raise ConfigError(
             f"{state_directory} is the state directory of {status.party} (role {status.role}), "
             f"not of {party_name} (role {' or '.join(roles)}); pass this node's own --state-dir, "
-            f"or an empty one. If it is this node's own, remove its {STATUS_FILE}"
+            "or an empty one, which the node restores from the other parties"
         )

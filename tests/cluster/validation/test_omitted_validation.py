@@ -4,6 +4,8 @@ import pytest
 
 from duotrain.commit.record import SERVER_NAMES
 from duotrain.model_file import read_result
+from duotrain.runtime.run_end import RUN_END_FILE_NAME
+from duotrain.storage.state_file import StateFile
 from support.cluster_harness import create_workspace
 from support.fault_injection import runner
 from support.release_harness import (
@@ -20,9 +22,10 @@ pytestmark = pytest.mark.cluster
 WORKER_NAMES = [f"{name}/worker-0" for name in SERVER_NAMES]
 
 
+@pytest.mark.parametrize("has_earlier_format", [False, True])
 @pytest.mark.parametrize(("step_count", "stop_step"), [(3, None), (20, 3)])
 def test_repeated_release_with_every_bank_adds_the_omitted_validation(
-    tmp_path, step_count, stop_step
+    tmp_path, step_count, stop_step, has_earlier_format
 ):
     job = {"data": {"validation_fraction": 0.1}, "training": {"steps": step_count}}
     workspace = create_workspace(tmp_path, (200, 100), job)
@@ -32,10 +35,22 @@ def test_repeated_release_with_every_bank_adds_the_omitted_validation(
     moved_path = data_path.rename(tmp_path / data_path.name)
     assert "validation" not in workspace.run_cluster(stop_step=3)
     moved_path.rename(data_path)
+    if has_earlier_format:
+        store_ends_like_release_0_2_0(workspace, is_final=stop_step is None)
     assert "validation" in (expected := workspace.run_reference(3))
     for _ in range(2):
         assert workspace.run_cluster(stop_step=stop_step).items() >= expected.items()
         assert list_steps(run, "validation") == [3]
+
+
+def store_ends_like_release_0_2_0(workspace, is_final):
+    """That release had no `may_reopen`, and every server process stored a final end."""
+    path = workspace.run_directory / "orchestrator" / RUN_END_FILE_NAME
+    key, fields = StateFile(path, tuple).read_value()
+    del fields["may_reopen"]
+    for name in [*SERVER_NAMES, *WORKER_NAMES] if is_final else ["orchestrator"]:
+        file = StateFile(workspace.run_directory / name / RUN_END_FILE_NAME, tuple)
+        file.replace_value((key, fields | {"is_final": is_final}))
 
 
 def release_without_bank(run):
