@@ -12,7 +12,7 @@ _TOLERANCE = 1e-6
 
 def is_plain_form_of_metric(job: Job, name: str, value: object, replayed_value: object) -> bool:
     """Return whether 0.1.0 may have reported `value` for a metric of `replayed_value`."""
-    if job.setup_version > 2:
+    if job.get_rules().validates_on_shares:
         return False
     if not isinstance(value, float) or not isinstance(replayed_value, float):
         return False

@@ -94,6 +94,11 @@ class RunRules(msgspec.Struct, frozen=True):
         return self.setup_version >= 3
 
     @property
+    def validates_on_shares(self) -> bool:
+        """Whether every validation of a private job is certain to have been computed on shares."""
+        return self.setup_version >= 3
+
+    @property
     def has_sub_bins(self) -> bool:
         """Whether a validation refines its histograms into sub-bins."""
         return self.setup_version >= 4

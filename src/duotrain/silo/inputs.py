@@ -1,22 +1,17 @@
 """A silo's data files after their scan, and the digest that binds them to the run."""
 
 from duotrain.compatibility.positional_split import list_holdout_warnings
-from duotrain.errors import DataError
 from duotrain.runtime.options import NodeOptions
 from duotrain.silo.executor.group import ExecutorGroup
 from duotrain.silo.executor.messages import (
     OpenTables,
 )
 from duotrain.silo.follower import SiloFollower
-from duotrain.silo.setup_version import (
-    select_previous_version,
-)
 from duotrain.silo.state_files.profile_log import ProfileLog
 from duotrain.silo.state_files.table_digest import TableDigestFile, compute_table_digest
 from duotrain.system.concurrency import (
     run_in_daemon_thread,
 )
-from duotrain.system.exit_status import is_transient_error
 from duotrain.training.silo_rows.silo_data import DataSummary, SiloData
 
 
@@ -37,13 +32,6 @@ class SiloInputs:
         self._options = options
         self._profile_log = profile_log
 
-    def compare_stored_digest(self) -> bool:
-        """No server may be left to tell a finished silo its run's version, so it tries each."""
-        try:
-            return self.digest_file.compare_digest()
-        except DataError as error:
-            raise select_previous_version(self._options.job.setup_version, error) from None
-
     async def open_tables(self, follower: SiloFollower, executors: ExecutorGroup) -> None:
         """Prepare the features from the statistics of the setup, which follower has applied."""
         statistics = follower.state.statistics
@@ -61,16 +49,7 @@ class SiloInputs:
 
 async def scan_inputs(options: NodeOptions, data: SiloData, warm_start_digest: bytes) -> SiloInputs:
     """Scan the data files, and publish their profile."""
-
-    def scan_files() -> DataSummary:
-        try:
-            return data.scan_files()
-        except DataError as error:
-            if is_transient_error(error):
-                raise
-            raise select_previous_version(options.job.setup_version, error) from None
-
-    summary = await run_in_daemon_thread(scan_files)
+    summary = await run_in_daemon_thread(data.scan_files)
     storage_key = options.identity.storage_key
     table_digest = compute_table_digest(storage_key, summary.content_digest, warm_start_digest)
     profile_log = ProfileLog(options.job, options.state_directory, summary, table_digest)

@@ -164,8 +164,9 @@ class OutputWriter:
         so the preceding record must be from that release too.
         """
         records = [record, applied] if applied and record.index == applied.index + 1 else [record]
-        if self._model.job.setup_version == 1 and all(
+        rules = self._model.job.get_rules()
+        if not rules.has_tagged_setup and all(
             len(each.attempt) == TAGGED_ATTEMPT_BYTES and not each.tags for each in records
         ):
-            return RunRules(2, 2)
-        return self._model.job.get_rules()
+            return RunRules.from_setup_version(2)
+        return rules

@@ -8,6 +8,7 @@ import asyncio
 import contextlib
 import dataclasses
 import functools
+from collections.abc import Awaitable
 from pathlib import Path
 
 import msgspec
@@ -15,7 +16,7 @@ import msgspec
 from duotrain.commit.silo_head import SiloDisk, SiloHeadStore
 from duotrain.config.job_file import get_job_hash
 from duotrain.config.run_rules import SETUP_VERSION
-from duotrain.errors import HaltError
+from duotrain.errors import DataError, HaltError
 from duotrain.model_file import resolve_run_rules
 from duotrain.monitoring.monitor import Monitor
 from duotrain.monitoring.wait_report import SiloStatus
@@ -42,8 +43,9 @@ from duotrain.silo.node import SiloNode
 from duotrain.silo.range_checks import CheckOpener
 from duotrain.silo.session import SiloSession
 from duotrain.silo.setup_version import (
-    OtherSetupVersion,
+    VersionChange,
     run_with_setup_version,
+    select_previous_version,
 )
 from duotrain.silo.state_files.head_sync import sync_heads
 from duotrain.silo.state_files.plan_writer import PlanWriter
@@ -52,6 +54,7 @@ from duotrain.system.concurrency import (
     create_thread_pool,
     run_first,
 )
+from duotrain.system.exit_status import is_transient_error
 from duotrain.training.continued_runs.warm_start import check_output_directories
 from duotrain.training.placement.plan_history import PlanHistory
 
@@ -85,14 +88,14 @@ async def run_silo(
     with contextlib.closing(heads):
         async with open_endpoint(options, monitor) as endpoint:
 
-            async def run_node(setup_version: int, is_fallback: bool) -> None:
+            async def run_node(setup_version: int, is_fallback: bool) -> VersionChange | None:
                 job = resolve_run_rules(options.job, setup_version)
                 run_options = dataclasses.replace(options, job=job)
                 run_settings = msgspec.structs.replace(
                     settings, job=job, module_cache=serialize_cache(job)
                 )
                 silo = Silo(run_options, run_settings, heads, endpoint, monitor, process_count)
-                await silo.run(replica_index, is_fallback, setup_refusal)
+                return await silo.run(replica_index, is_fallback, setup_refusal)
 
             await run_with_setup_version(run_node)
 
@@ -137,14 +140,22 @@ class Silo:
         )
         self._session: SiloSession | None = None
 
-    async def run(self, replica_index: int, is_fallback: bool, setup_refusal: str | None) -> None:
+    async def run(
+        self, replica_index: int, is_fallback: bool, setup_refusal: str | None
+    ) -> VersionChange | None:
         node = self._node
         options, follower, exit_gate = node.options, node.follower, node.exit_gate
         heads = follower.heads
         node.monitor.set_state("preparing")
         follower.state.model_refusal = setup_refusal or follower.state.model_refusal
-        inputs = await scan_inputs(options, self._data, follower.state.warm_start_digest)
-        is_finished = bool(follower.outputs.export_hash) and inputs.compare_stored_digest()
+        try:
+            inputs = await scan_inputs(options, self._data, follower.state.warm_start_digest)
+            # No server may be left to tell a finished silo its run's version, so it tries each.
+            is_finished = bool(follower.outputs.export_hash) and inputs.digest_file.compare_digest()
+        except DataError as error:
+            if is_transient_error(error):
+                raise
+            return select_previous_version(options.job.setup_version, error)
         plan_writer = PlanWriter(self._plans.write_file, self._sync_pool)
         computation = SiloComputation(
             node, inputs, self._settings, self._process_count, self._plans, plan_writer
@@ -158,7 +169,7 @@ class Silo:
                 with exit_gate.delay_errors():
                     await self._session.run(finders, hello)
 
-        loops = [
+        loops: list[Awaitable[VersionChange | None]] = [
             run_sessions(),
             computation.run_executors(),
             self._end_run(inputs, computation),
@@ -166,7 +177,7 @@ class Silo:
             retry_write_periodically(node.monitor, follower.releases.write_changes),
         ]
         if is_fallback and heads.head is None:
-            loops.append(exit_gate.limit_fallback(OtherSetupVersion(SETUP_VERSION)))
+            loops.append(exit_gate.limit_fallback(VersionChange(SETUP_VERSION)))
         elif setup_refusal and options.job.setup_version == SETUP_VERSION:
             loops.append(exit_gate.limit_fallback(HaltError(setup_refusal)))
         if is_finished:  # An earlier process stored the final model, for the same data.
@@ -175,7 +186,10 @@ class Silo:
             node.monitor.record_commit(head.step)
         role_loops = [loop for finder in finders for loop in finder.list_loops()]
         try:
-            await run_first(exit_gate.result, exit_gate.limit_delay(), *loops, *role_loops)
+            change: VersionChange | None = await run_first(
+                exit_gate.result, exit_gate.limit_delay(), *loops, *role_loops
+            )
+            return change
         finally:
             node.status.cancel_timer()
 

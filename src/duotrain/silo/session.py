@@ -34,7 +34,7 @@ from duotrain.silo.node import SiloNode
 from duotrain.silo.open_attempts import OpenAttempts
 from duotrain.silo.session_configs import get_table_counts
 from duotrain.silo.setup_version import (
-    OtherSetupVersion,
+    VersionChange,
 )
 from duotrain.system.concurrency import (
     run_first,
@@ -173,7 +173,7 @@ class SiloSession:
             case messages.DiskFault():
                 publish_disk_fault(node.monitor, connection.peer_name, message)
             case messages.SetupVersion(setup_version) if self._computation.context is None:
-                node.exit_gate.request_exit(OtherSetupVersion(setup_version))
+                node.exit_gate.request_exit(VersionChange(setup_version))
             case messages.Finish(None) if connection.peer_role == "orchestrator":
                 head = node.follower.heads.head
                 if head is None or head.record_hash != node.follower.outputs.export_hash:

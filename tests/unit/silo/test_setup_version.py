@@ -13,7 +13,7 @@ from duotrain.config.run_rules import SETUP_VERSION, RunRules
 from duotrain.errors import ConfigError, DataError, HaltError
 from duotrain.runtime.options import DEFAULT_LINGER_SECONDS
 from duotrain.silo.setup_version import (
-    OtherSetupVersion,
+    VersionChange,
     run_with_setup_version,
     select_previous_version,
 )
@@ -26,10 +26,11 @@ def find_version(server_versions, refusing_versions=()):
     async def run_node(version, is_fallback):
         tried_versions.append(version)
         if version in refusing_versions:
-            raise select_previous_version(version, DataError(f"refused by version {version}"))
+            return select_previous_version(version, DataError(f"refused by version {version}"))
         for server_version in server_versions:
             if server_version != version:
-                raise OtherSetupVersion(server_version)
+                return VersionChange(server_version)
+        return None
 
     asyncio.run(run_with_setup_version(run_node))
     return tried_versions[-1]
