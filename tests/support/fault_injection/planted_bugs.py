@@ -54,14 +54,14 @@ def acknowledge_before_write() -> None:
 
     @wrap_function(CommitMachine, "_follow_commit")
     async def follow_commit(original, machine, proposal, decision):
-        host = machine._host
+        commit_io = machine._io
         is_idle.clear()
-        host.send_message(ChainAcknowledgement(proposal.record_hash))
-        host.send_message = lambda message: None
+        commit_io.send_message(ChainAcknowledgement(proposal.record_hash))
+        commit_io.send_message = lambda message: None
         try:
             await original(machine, proposal, decision)
         finally:
-            del host.send_message
+            del commit_io.send_message
 
 
 def omit_record_fsync() -> None:
