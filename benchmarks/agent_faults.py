@@ -43,7 +43,7 @@ MAX_BACKLOG_RUNS = 6
 class Cluster:
     """One agent per host. A replaced disk is kept as WORK/disks/HOST-N, for the checks."""
 
-    def __init__(self, directory, client_host):
+    def __init__(self, directory, client_host, max_concurrent_runs):
         self.directory, self.deployment = directory, directory / "deployment"
         plan = json.loads((self.deployment / "plan.json").read_text())
         self.digests, self.agents = plan["digests"], {each["host"]: each for each in plan["agents"]}
@@ -53,7 +53,8 @@ class Cluster:
         servers = load_consortium(self.deployment / "consortium.toml").servers
         self._agent_ports = [server.agent.port for server in servers]
         policy_path = self.deployment / f"{self.agents[self.manual_host]['party']}.toml"
-        policy_path.write_text(policy_path.read_text().replace('"automatic"', '"manual"'))
+        policy = policy_path.read_text().replace('"automatic"', '"manual"')
+        policy_path.write_text(f"max_concurrent_runs = {max_concurrent_runs}\n{policy}")
 
     def add_record(self, **fields):
         self.record.append({"time": time.time(), **fields})
@@ -308,6 +309,7 @@ def main():
     parser.add_argument("work_directory", type=Path)
     parser.add_argument("--seconds", type=float, default=180, help="of random faults")
     parser.add_argument("--seed", type=int, default=0)
+    parser.add_argument("--max-concurrent-runs", type=int, default=4)
     agent_sweep.add_job_options(parser)
     parser.set_defaults(silos=3, rows=5000, steps=400, workers=2, standbys=True, port=7000)
     arguments = parser.parse_args()
@@ -315,7 +317,7 @@ def main():
     arguments.deployment, arguments.silo_hosts = directory / "deployment", hosts[4:-1]
     arguments.orchestrator_hosts, arguments.helper_hosts = hosts[:2], hosts[2:4]
     agent_sweep.prepare_deployment(arguments)
-    cluster = Cluster(directory, client_host=hosts[-1])
+    cluster = Cluster(directory, hosts[-1], arguments.max_concurrent_runs)
     with connect_hosts(hosts):
         for host in cluster.agents:
             cluster.start_agent(host)

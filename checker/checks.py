@@ -54,8 +54,10 @@ def check_completeness(history, limits):
         if name in history.stale_standbys:
             continue
         kinds = {"silo": ["result", "evidence", "fingerprints"], "worker": ["scan"]}.get(
-            node.role, ["final_log", "replay", "scan", "evidence", "fingerprints"]
+            node.role, ["final_log", "replay", "scan", "evidence"]
         )
+        if node.role in SERVERS and history.find_state_events(name, ("training",), 0):
+            kinds.append("fingerprints")  # A standby that was never active has drawn no seed.
         for kind in ["events", "files", *kinds]:
             if not history.get_node_entries(kind, name):
                 yield f"{name} has no `{kind}` entry"
@@ -293,7 +295,8 @@ def check_audits(history, limits):
     for host, entry in history.get_latest_entries("audit").items():
         if entry["exit_status"]:
             yield f"`audit` on {host} failed: {entry['output'].strip()}"
-    texts = [entry["text"] for entry in history.get_latest_entries("evidence").values()]
+    evidence = history.get_latest_entries("evidence")
+    texts = [evidence[name]["text"] for name in evidence if name not in history.stale_standbys]
     counts = Counter(node["directory_id"] for text in texts for node in json.loads(text)["nodes"])
     if max(counts.values(), default=1) > 1:
         yield "two nodes gave the evidence of one directory"
