@@ -12,13 +12,21 @@ from checker.records import CheckerError, RecordWriter
 INTERNAL_ERROR_LINE = re.compile(r"(?m)^(?:Traceback|.*\binternal \w+ at ).*")
 
 
+def is_audited(node, files):
+    """`audit` would report the short chain of a coordinator that another replaced at the end."""
+    if node.role not in SERVERS:
+        return node.role == "silo"
+    status = product.read_status(files.state_directory)
+    return bool(status) and status["state"] == "finished"
+
+
 def collect_host(deployment, host, state_root, record_directory):
     writer = RecordWriter(record_directory, host)
     nodes = deployment.get_host_nodes(host)
     files = {node.name: NodeFiles(node, state_root, record_directory) for node in nodes}
     if running_names := [name for name in files if files[name].find_process()]:
         raise CheckerError(f"nodes {running_names} are running; collect after `run` has ended")
-    audited = [files[node.name].state_directory for node in nodes if node.role != "worker"]
+    audited = [files[n.name].state_directory for n in nodes if is_audited(n, files[n.name])]
     if audited:
         result = product.run_command("audit", *audited, "--json")
         writer.append_entry("audit", exit_status=result.returncode, output=result.stdout[:4000])

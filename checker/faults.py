@@ -67,9 +67,10 @@ def inject_random_faults(deployment, state_root, writer, seed, mean_gap_seconds,
     generator, nodes = random.Random(seed), deployment.get_host_nodes(writer.host)
     while True:
         time.sleep(generator.uniform(0, 2 * mean_gap_seconds))
+        answers = filter(None, (product.read_health(node.metrics_port) for node in nodes))
         directories = (NodeFiles(n, state_root, writer.directory).state_directory for n in nodes)
-        statuses = filter(None, map(product.read_status, directories))
-        if any(status["committed_step"] >= last_step for status in statuses):
+        has_ended = any(map(product.read_run_end, directories))
+        if has_ended or any(health["committed_step"] >= last_step for health in answers):
             return
         node = generator.choice(nodes)
         actions = ["kill", "terminate", "pause", "pause"]
