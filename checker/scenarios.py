@@ -54,6 +54,18 @@ def draw_lost_worker(loopback, generator):
     return pauses + [draw_fault(generator, name, 0.4) for name in names]
 
 
+def draw_lost_disks(loopback, generator):
+    """Replaces the disks of both active coordinators, of one server's two, or of every silo."""
+    loopback.wait_for_standbys()
+    deployment, server = loopback.deployment, generator.choice(SERVERS)
+    if generator.random() < 0.25:
+        faults = [draw_fault(generator, n, 0.1, ["empty"]) for n in deployment.list_nodes("silo")]
+        return [*faults, draw_fault(generator, loopback.find_active_coordinator(server), 0.3)]
+    active_names = list(map(loopback.find_active_coordinator, SERVERS))
+    names = generator.choice([active_names, deployment.list_coordinators(server)])
+    return [draw_fault(generator, name, 0.1, ["empty", "restore", "restore"]) for name in names]
+
+
 def inject_until_step(loopback, generator, last_step, draw_faults=draw_takeover):
     """Two rounds in three wait for the standbys, and the others hit a server that has none."""
     max_gap_steps = loopback.deployment.job["training"]["steps"] // 20
@@ -84,6 +96,15 @@ def finish_with_takeovers(loopback, generator, last_step=None):
 def finish_with_lost_workers(loopback, generator):
     last_step = loopback.deployment.job["training"]["steps"]
     inject_until_step(loopback, generator, last_step - 50, draw_lost_worker)
+
+
+def finish_with_lost_disks(loopback, generator):
+    """Each backup has an outdated term, and no loss needs a rewind."""
+    last_step = loopback.deployment.job["training"]["steps"]
+    for step in (last_step // 2, last_step - 100):
+        loopback.wait_for_step(1)
+        operations.back_up_servers(loopback)
+        inject_until_step(loopback, generator, step, draw_lost_disks)
 
 
 def inject_at_overflow(loopback, generator):
@@ -144,6 +165,8 @@ SCENARIOS = {
     "exports": (vary_job(SHARED_JOB, *EXPORT_SETTINGS, steps=400), finish_with_takeovers),
     "early-release": (vary_job(PRIVATE_JOB, steps=2000), release_early),
     "top-ups": (vary_job(SHARED_JOB, DEFER, silos=10, workers=3), finish_with_lost_workers),
+    "lost-disks": (vary_job(SHARED_JOB, DEFER), finish_with_lost_disks),
+    "private-lost-disks": (PRIVATE_JOB, finish_with_lost_disks),
     "overflow": (
         vary_job(SHARED_JOB, rows=80_000, steps=300, outlier_step=150),
         inject_at_overflow,
