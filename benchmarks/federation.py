@@ -91,7 +91,7 @@ class Experiment:
             stream = CentralRun(job, dict(zip(paths, silos, strict=True)), executor).layout.stream
         self.banks = []
         for index, silo in enumerate(silos):
-            holdout = silo.get_validation_indexes(stream, index)
+            holdout = silo.get_validation_indexes(stream, index)[:]
             training = silo.holdout.find_training_rows(np.arange(stream.row_counts[index]))
             self.banks.append(
                 Bank(*(silo.read_chunk(rows, 0).rows for rows in (training, holdout)))

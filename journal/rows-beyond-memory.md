@@ -132,7 +132,31 @@ With 64 features, 8 cores and 8 million rows, the main job's silo took 515 MB in
 The peak of a validation was in the final metrics, which sorted all scores. Only the positive rows' scores are thresholds that matter, so the negative rows between two of them now share a bin.
 A silo with 4 million validation rows, 0.2% of them positive, grew from 75 MB to 525 MB before, and to 258 MB after: 112 and 46 bytes per row. Average precision and recall kept their bits, and ROC AUC moved by 5e-14.
 The rest is the row indexes and the sub-bin keys, each in the silo, in a message and in an executor. By extrapolation, the largest bank exceeds 1 GB from about 9 million validation rows.
-Removing that needs the holdout's ranges in place of indexes, and the keys on disk. It is a known issue.
+
+### A validation in fixed memory
+
+Four things still grew with the validation rows.
+
+| What | Bytes per row | Replacement | Not chosen |
+|---|---|---|---|
+| Row indexes | 8, in three copies | A bitmap with a rank per 4,096 rows, and one slice of it per route | Only ranks in the message: an executor cannot derive an older run's positional holdout |
+| Each route's list of chunks, also at the workers | About 1, and more with small chunks | Slices computed on access | |
+| Sub-bin keys | 8, in three copies | Each chunk's keys go to the main process, which appends them to an unnamed file | A second pass on shares would double the validation |
+| The final metrics' scores | 9, and a histogram of the positive rows | Sorted runs of 2^19 distinct scores in such a file, merged in blocks | Passes over ranges of thresholds read the file once per range, which is quadratic with frequent positive rows |
+
+The reference and a verification run use the same bitmap and file. A failed write leaves the words in memory, so a full disk fails no validation that passed before.
+
+Peak anonymous and shared memory of a silo with two executors and one linear layer, from its last step to its exit. Single runs, with old and new side by side at a load average near 60:
+
+| Validation rows | Positive | Before | After |
+|---|---|---|---|
+| 2 million | 0.2% | 186 MB, 14 s | 169 MB, 13 s |
+| 2 million | 50% | 275 MB, 11 s | 169 MB, 9 s |
+| 8 million | 0.2% | 443 MB, 23 s | 176 MB, 26 s |
+| 8 million | 50% | 728 MB, 27 s | 176 MB, 21 s |
+| 64 million | 50% | Not run | 191 MB, 196 s |
+
+The consortium's average precision kept its bits, and the bank's own metrics moved by less than 1e-13. The remaining growth is the bitmaps. No validation of 214 million rows was run.
 
 ## Independent test
 

@@ -4,16 +4,18 @@ import contextlib
 import functools
 import logging
 import tempfile
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from bisect import bisect_left, bisect_right
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
-from itertools import accumulate, pairwise
+from itertools import accumulate, islice, pairwise
 from pathlib import Path
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 import numpy as np
 
 from duotrain.compatibility.positional_split import list_holdout_warnings
 from duotrain.config.job import Job
+from duotrain.data.preparation.row_set import RowSet
 from duotrain.data.sources.files import find_silo_files, find_validation_file, get_table_size
 from duotrain.errors import ConfigError, RangeError
 from duotrain.model_file import resolve_run_rules
@@ -24,6 +26,7 @@ from duotrain.ring.prg import Seed
 from duotrain.ring.types import Words
 from duotrain.storage.atomic_file import create_directory
 from duotrain.storage.state_directory import translate_os_errors
+from duotrain.storage.word_spool import WordSpool
 from duotrain.system.resources import get_core_count
 from duotrain.training.bank_metrics import check_evaluation_rows, evaluate_banks
 from duotrain.training.central.plain_ports import PlainPort, RemoteSum
@@ -55,6 +58,12 @@ MIN_ISOLATED_FILE_BYTES = 2**25
 """A larger file is read by a child process, because readers in threads contend for the GIL."""
 InputDigests = dict[str, tuple[bytes, bytes]]
 """The digests of each silo's tables and of the warm-start file, by silo name."""
+
+
+MAX_PENDING_CHUNK_COUNT = 256
+"""Bounds the memory of the chunks' terms, which wait for those of earlier chunks."""
+
+Indexes = TypeVar("Indexes", Words, RowSet)
 
 
 class RemoteSilos(NamedTuple):
@@ -185,48 +194,63 @@ class CentralRun:
     def _add_remote_terms(self, name: str, term: Words) -> Words:
         return term if self._remote_sum is None else self._remote_sum(name, term)
 
-    def _map_silos(self, list_rows: Callable[[int, SiloData], Words]) -> list[Words]:
+    def _map_silos(self, list_rows: Callable[[int, SiloData], Indexes]) -> list[Indexes | Words]:
         """Return list_rows(index, silo) for each silo. A remote silo has no rows here."""
-        rows = [np.empty(0, np.int64)] * len(self.layout.table_sizes)
+        rows: list[Indexes | Words] = [np.empty(0, np.int64)] * len(self.layout.table_sizes)
         for index, silo in self._silos.items():
             rows[index] = list_rows(index, silo)
         return rows
 
-    async def _run_pass(self, kind: Kind, step: int, local_indexes: Sequence[Words]) -> PlainPort:
+    async def _run_pass(
+        self, kind: Kind, step: int, local_indexes: Sequence[Words | RowSet]
+    ) -> PlainPort:
         silo_weights = self.row_pool.silo_weights if self.row_pool else self._silo_weights
         self.silo_state.write_weights(silo_weights)
         offsets = self.layout.table_offsets
-        silo_indexes = np.repeat(np.arange(len(local_indexes)), list(map(len, local_indexes)))
-        row_indexes = np.concatenate(local_indexes)
-        key_arrays: list[Words] = []
+        row_counts = list(map(len, local_indexes))
+        starts = list(accumulate(row_counts, initial=0))
+        directory = next(iter(self._silos.values())).cache_directory
+        keys = WordSpool(directory, self.model.refined_class_count)
 
         def read_span(span: slice) -> Chunk:
-            silos, rows, batch = silo_indexes[span], row_indexes[span], self._next_batch
+            indexes = range(bisect_right(starts, span.start) - 1, bisect_left(starts, span.stop))
+            parts = [
+                local_indexes[index][max(0, span.start - starts[index]) : span.stop - starts[index]]
+                for index in indexes
+            ]
+            silos, rows = np.repeat(indexes, list(map(len, parts))), np.concatenate(parts)
+            batch = self._next_batch
             if batch is not None and np.array_equal(batch.indexes, offsets[silos] + rows):
                 return batch
             return self._read_chunk(silos, rows)
 
-        def run_chunk(inputs: RowInputs, span: slice) -> dict[Sum, Words]:
+        def run_chunk(inputs: RowInputs, span: slice) -> tuple[dict[Sum, Words], list[Words]]:
             sizes = self.model.get_sum_sizes(kind)
             terms = {name: np.zeros(sizes.get(name, 0), np.int64) for name in SILO_TERM_SUMS}
-            key_arrays.extend(add_chunk_terms(self.model, inputs, read_span(span), terms))
-            return terms
+            return terms, add_chunk_terms(self.model, inputs, read_span(span), terms)
 
         def sum_rows(server_weights: Sequence[Words]) -> Iterator[dict[Sum, Words]]:
             inputs = RowInputs(kind, step, silo_weights, server_weights)
             if self.row_pool is None:
-                spans = self._split_rows(list(map(len, local_indexes)))
-                yield from self._executor.map(functools.partial(run_chunk, inputs), spans)
+                spans, run = (
+                    iter(self._split_rows(row_counts)),
+                    functools.partial(run_chunk, inputs),
+                )
+                while pending_spans := list(islice(spans, MAX_PENDING_CHUNK_COUNT)):
+                    for terms, key_arrays in self._executor.map(run, pending_spans):
+                        for key_array in key_arrays:
+                            keys.append_words(key_array)
+                        yield terms
                 return
-            for span in split_chunks(len(row_indexes), self.model.job.training.batch_size):
+            for span in split_chunks(starts[-1], self.model.job.training.batch_size):
                 self.row_pool.start_rows(inputs, read_span(span))
                 if kind == "step":
                     self._next_batch = self._read_wait_batch(step + 1)  # While the children work.
                 yield self.row_pool.finish_rows(kind)
                 if kind == "validation" and self.model.refined_class_count:
-                    key_arrays.append(self.row_pool.copy_keys(span.stop - span.start))
+                    keys.append_words(self.row_pool.copy_keys(span.stop - span.start))
 
-        port = PlainPort(self.model, kind, self._stored, sum_rows, key_arrays, self._remote_sum)
+        port = PlainPort(self.model, kind, self._stored, sum_rows, keys, self._remote_sum)
         await port.run_tasks(step, self.silo_state.selects_current_weights(kind, step))
         return port
 
@@ -251,20 +275,20 @@ class CentralRun:
         counts = self.layout.stream.get_wait_counts(step).tolist()
         return self._read_batch(step, (), counts) if any(counts[i] for i in self._silos) else None
 
-    def _split_rows(self, row_counts: Sequence[int]) -> list[slice]:
+    def _split_rows(self, row_counts: Sequence[int]) -> Iterable[slice]:
         """Return the chunks of a pass, given each silo's row count.
 
         A `torch` layer rounds its gradient once per chunk, so it needs the silos' own chunks.
         """
         if not list_factories(self.model.job):
             return split_chunks(sum(row_counts), CHUNK_ROW_COUNT)
-        sizes = [
+        sizes = (
             chunk.stop - chunk.start
             for row_count, routes in zip(row_counts, self.layout.routes, strict=True)
             for route_rows in split_evenly(row_count, len(routes))
             for chunk in split_chunks(route_rows.stop - route_rows.start)
-        ]
-        return [slice(*pair) for pair in pairwise(accumulate(sizes, initial=0))]
+        )
+        return (slice(*pair) for pair in pairwise(accumulate(sizes, initial=0)))
 
     def _read_chunk(self, silo_indexes: Words, row_indexes: Words) -> Chunk:
         """silo_indexes must be in ascending order."""

@@ -109,7 +109,9 @@ class FloatRun(CentralRun):
                 summary += summarize_scores(
                     self._job, logits, rows.labels, key_arrays, rows.weights
                 )
-        self.silo_state.apply_validation(refine_summary(self._job, summary, key_arrays or []), step)
+        if key_arrays is not None:
+            summary = refine_summary(self._job, summary, key_arrays)
+        self.silo_state.apply_validation(summary, step)
         if self.silo_state.best.step == step:
             self._best_weights = weights
 

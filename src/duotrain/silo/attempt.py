@@ -5,12 +5,14 @@ import itertools
 import math
 from collections.abc import Callable, Sequence
 from concurrent.futures import Executor
+from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
 from blake3 import blake3
 
 from duotrain.commit.fingerprints import SeedFingerprintLog
+from duotrain.data.preparation.row_set import RowSet
 from duotrain.errors import HaltError
 from duotrain.net.connection import Connection
 from duotrain.net.uplink.access_link import BYTES_PER_MBIT
@@ -56,6 +58,7 @@ from duotrain.silo.sums.released_sums import ReleasedSums
 from duotrain.silo.sums.sum_window import SumWindow
 from duotrain.silo.sums.term_sharing import TermSharing
 from duotrain.silo.sums.validation_sums import receive_summary
+from duotrain.storage.word_spool import WordSpool
 from duotrain.system.concurrency import Notifier
 from duotrain.training.continued_runs.sealed_state import get_attempt_origin
 from duotrain.training.model import SILO_TERM_SUMS, SplitModel, Sum
@@ -117,9 +120,13 @@ class SiloAttempt:
         self._has_run_ahead = False
         self._window: SumWindow | None = None
 
+    def add_keys(self, keys: bytes) -> None:
+        self._keys.append_words(np.frombuffer(keys, np.int64))
+
     def close(self) -> None:
         self.has_started = self.has_sent_terms = True
         self._earlier = []
+        vars(self).pop("_keys", None)  # This frees their file.
         if self._window is not None:
             self._window.release_all()
 
@@ -157,11 +164,10 @@ class SiloAttempt:
             timer.record_start()
         self.has_started = True
         context.changes.notify()
-        state_digest, key_arrays = b"", []
+        state_digest = b""
         for name in SILO_TERM_SUMS:
             for _ in self._row_executors if name is not Sum.ROW_CHECKS else ():
-                if keys := await self.executor_events.get(name):
-                    key_arrays.append(np.frombuffer(keys, np.int64))
+                await self.executor_events.get(name)
             contributors = list_contributors(context.model.job, attempt, name)
             if name in self._sum_sizes and context.silo_index in contributors:
                 if self._is_large_state(name):
@@ -169,7 +175,7 @@ class SiloAttempt:
                     continue
                 term = self._get_term(name)
                 if name is Sum.SILO and attempt.kind == "validation":
-                    await self._store_own_metrics(term.copy(), key_arrays)
+                    await self._store_own_metrics(term.copy())
                 if name is Sum.SILO and not context.term_check.admit_term(
                     attempt, context.silo_index, term
                 ):
@@ -186,7 +192,7 @@ class SiloAttempt:
             masked, seeds = await receive_summary(context.model, self.executor_events)
             summary = context.follower.unmasker.unmask_summary(attempt.id, masked, seeds)
             counts = await asyncio.get_running_loop().run_in_executor(
-                context.metrics_pool, count_sub_bins, context.model.job, summary, key_arrays
+                context.metrics_pool, count_sub_bins, context.model.job, summary, self._keys
             )
             sharing.send_words(Sum.SUB_BINS, counts)
         if self._window is not None:
@@ -203,6 +209,11 @@ class SiloAttempt:
         rate = context.executors.link.rates.upload / BYTES_PER_MBIT
         upload_mbit = math.ceil(rate) if rate < math.inf else 0
         orchestrator.send(messages.Done(attempt.id, state_digest, upload_mbit))
+
+    @cached_property
+    def _keys(self) -> WordSpool:
+        context = self._context
+        return WordSpool(context.data.cache_directory, context.model.refined_class_count)
 
     def _is_large_state(self, name: Sum) -> bool:
         is_state = name is Sum.SILO and self.attempt.kind in ("checkpoint", "export")
@@ -325,7 +336,7 @@ class SiloAttempt:
             executor = self._context.executors.executors[executor_index]
             executor.send_command(TaskInput(self.attempt.id, task_index, words))
 
-    def _select_rows(self) -> Words:
+    def _select_rows(self) -> Words | RowSet:
         """Return local row indexes, after checking the orchestrator's plan against the job."""
         context, attempt = self._context, self.attempt
         layout, silo_index = context.layout, context.silo_index
@@ -345,13 +356,13 @@ class SiloAttempt:
             ranks = indexes - int(layout.stream.offsets[silo_index])
             return context.data.holdout.find_training_rows(ranks)
         if attempt.kind == "validation":
-            indexes = context.data.get_validation_indexes(layout.stream, silo_index)
-            if attempt.row_counts[silo_index] != len(indexes):
-                refuse_attempt(attempt, f"this silo has {len(indexes)} validation rows")
-            return indexes
+            rows = context.data.get_validation_indexes(layout.stream, silo_index)
+            if attempt.row_counts[silo_index] != len(rows):
+                refuse_attempt(attempt, f"this silo has {len(rows)} validation rows")
+            return rows
         return np.empty(0, np.int64)
 
-    def _prepare_executors(self, indexes: Words, topology: Topology) -> None:
+    def _prepare_executors(self, indexes: Words | RowSet, topology: Topology) -> None:
         context, attempt, executors = self._context, self.attempt, self._context.executors
         seeds, cached_seeds = (
             [derive_weight_seed(key, attempt_id).key for key in context.silo_keys]
@@ -383,7 +394,11 @@ class SiloAttempt:
         ]
         for route, span in enumerate(split_evenly(len(indexes), executors.route_count)):
             if span.stop > span.start:
-                commands[route % executors.count].row_indexes[route] = indexes[span].tobytes()
+                commands[route % executors.count].row_indexes[route] = (
+                    indexes.select_ranks(span)
+                    if isinstance(indexes, RowSet)
+                    else indexes[span].tobytes()
+                )
         tasks = list_parameter_tasks(context.model, attempt.kind)
         own_tasks = [i for i, dealer in enumerate(attempt.dealers) if dealer == context.silo_index]
         for ordinal, task_index in enumerate(own_tasks):
@@ -465,12 +480,12 @@ class SiloAttempt:
             total += term
         return total
 
-    async def _store_own_metrics(self, term: Words, key_arrays: list[Words]) -> None:
+    async def _store_own_metrics(self, term: Words) -> None:
         context, job = self._context, self._context.model.job
         metrics: dict[str, float] = {"row_count": self.attempt.row_counts[context.silo_index]}
         if not context.model.hides_logits:  # Otherwise, term holds offsets instead of scores.
             summary = await asyncio.get_running_loop().run_in_executor(
-                context.metrics_pool, refine_summary, job, term, key_arrays
+                context.metrics_pool, refine_summary, job, term, self._keys
             )
             metrics = compute_metrics(job, summary)
         context.follower.validations.store_own_metrics(self.attempt.id, metrics)

@@ -16,8 +16,8 @@ from duotrain.protocol.sharing import EXPORT_PART_WORD_COUNT
 from duotrain.ring.lazy_words import LazyWords
 from duotrain.ring.types import Words
 from duotrain.runtime.mailbox import Mailbox
-from duotrain.silo.state_files.word_file import WordFile
 from duotrain.silo.sums.released_sums import ReleasedSums
+from duotrain.storage.word_file import WordFile
 from duotrain.system.concurrency import Notifier
 
 SUM_TIMEOUT_SECONDS = 2.0

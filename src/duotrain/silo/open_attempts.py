@@ -14,6 +14,7 @@ from duotrain.runtime.mailbox import MAX_REMEMBERED_ATTEMPTS
 from duotrain.silo.attempt import SiloAttempt, SiloContext
 from duotrain.silo.executor.messages import (
     AttemptEvent,
+    KeysReady,
     RangeExceeded,
     SumReady,
     UploadSent,
@@ -107,6 +108,10 @@ class OpenAttempts:
             entry[0].executor_events.put(SUMMARY_KEY, (server_index, message, payload))
 
     def handle_executor_event(self, event: AttemptEvent) -> None:
+        if isinstance(event, KeysReady):
+            if entry := self._attempts.get(event.attempt_id):
+                entry[0].add_keys(event.keys)
+            return
         if isinstance(event, UploadSent | RangeExceeded):
             if entry := self._attempts.get(event.attempt_id):
                 entry[0].executor_events.put(type(event), event)
@@ -116,7 +121,7 @@ class OpenAttempts:
         for attempt_id, (attempt, _) in self._attempts.items():
             if isinstance(event, SumReady):
                 if event.attempt_id == attempt_id:
-                    attempt.executor_events.put(event.name, event.keys)
+                    attempt.executor_events.put(event.name, event)
             elif event.attempt_id in (attempt_id, b""):
                 self._orchestrator.send(messages.Failure(attempt_id, event.reason))
 

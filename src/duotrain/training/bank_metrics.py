@@ -4,7 +4,7 @@ The bank computes them alone, after the run, so they do not depend on what the p
 """
 
 import logging
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Generator, Iterable, Iterator, Mapping
 from concurrent.futures import Executor
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -14,15 +14,17 @@ import msgspec
 import numpy as np
 
 from duotrain.config.job import DataSpec, Job, LinearSpec, ModelSpec, MseSpec, TrainingSpec
+from duotrain.data.preparation.row_set import RowSet
+from duotrain.data.rows import Rows
 from duotrain.errors import ConfigError, DataError
 from duotrain.model_file import MODEL_FILE_NAME, Model, compute_model_digest, read_model
 from duotrain.nn.losses import standardize_targets
-from duotrain.nn.metrics.metric_bounds import RANKING_METRIC_NAMES
-from duotrain.nn.metrics.summary import average_classes, compute_metrics, summarize_scores
+from duotrain.nn.metrics.exact_ranking import ExactRanking
+from duotrain.nn.metrics.summary import compute_metrics, get_summary_size, summarize_scores
 from duotrain.ring.types import Floats, Words
 from duotrain.storage.output_file import replace_file
 from duotrain.training.model import SplitModel
-from duotrain.training.released_scores import ReleasedScores, build_exact_curve
+from duotrain.training.released_scores import ReleasedScores
 from duotrain.training.silo_rows.silo_data import SiloData
 
 BANK_METRICS_FILE_NAME = "bank-metrics.json"
@@ -76,7 +78,7 @@ def check_evaluation_rows(job: Job, has_validation_rows: bool) -> None:
 def evaluate_banks(
     model: SplitModel,
     directory: Path,
-    banks: Mapping[str, tuple[SiloData, Words]],
+    banks: Mapping[str, tuple[SiloData, RowSet]],
     executor: Executor,
 ) -> None:
     """Write the metrics of the model in `directory`, given each bank's data and row indexes."""
@@ -90,51 +92,75 @@ def evaluate_banks(
 
 @dataclass
 class BankEvaluation:
-    """Scores one bank's rows at the ascending `indexes`."""
+    """Scores one bank's rows at `indexes`."""
 
     model: SplitModel
     released: Model
     silo_name: str
     data: SiloData
-    indexes: Words
+    indexes: RowSet
     metrics: BankMetrics = field(default_factory=lambda: BankMetrics({}))
 
     def iterate_chunks(self) -> Iterator[None]:
         """Fill `metrics`. This yields after each chunk, so that a node can serve its links."""
-        scores = ReleasedScores(self.model, self.released)
+        scores = ReleasedScores(self.model, self.released, self.data.cache_directory)
         yield from map(scores.add_chunk, self.data.iterate_chunks(self.indexes))
-        self.metrics.model = scores.compute_metrics()
+        self.metrics.model = yield from scores.compute_metrics()
+        del scores  # This frees its temporary file.
         if not (column_name := self.model.job.validation.incumbent_score):
             return
-        parts = []
         try:
-            for part in _iterate_column(self.model.job, self.data, column_name, self.indexes):
-                parts.append(part)
-                yield
+            yield from self._compare_scores(column_name)
         except DataError as error:
             logger = logging.getLogger(__name__)
             logger.warning("%s has no incumbent metrics: %s", self.silo_name, error)
-        else:
-            yield from self._compare_scores(np.concatenate(parts))
 
-    def _compare_scores(self, incumbent_scores: Floats) -> Iterator[None]:
-        if not (has_score := ~np.isnan(incumbent_scores)).any():
-            return
-        scores, label_arrays, weight_arrays = ReleasedScores(self.model, self.released), [], []
-        for chunk in self.data.iterate_chunks(self.indexes[has_score]):
-            scores.add_chunk(chunk)
-            label_arrays.append(chunk.rows.labels)
-            weight_arrays += [] if chunk.rows.weights is None else [chunk.rows.weights]
+    def _compare_scores(self, column_name: str) -> Iterator[None]:
+        job, directory = self.model.job, self.data.cache_directory
+        scores = ReleasedScores(self.model, self.released, directory)
+        incumbent = _IncumbentScores(job, directory)
+        for indexes, values in _iterate_column(job, self.data, column_name, self.indexes):
             yield
-        weights = np.concatenate(weight_arrays) if weight_arrays else None
-        self.metrics.model_on_incumbent_rows = scores.compute_metrics()
-        self.metrics.incumbent = _compute_incumbent_metrics(
-            self.model.job, incumbent_scores[has_score], np.concatenate(label_arrays), weights
-        )
+            for chunk in self.data.iterate_chunks(indexes):
+                scores.add_chunk(chunk)
+                incumbent.add_rows(values[: len(chunk.rows)], chunk.rows)
+                values = values[len(chunk.rows) :]
+                yield
+        if incumbent.row_count:
+            self.metrics.model_on_incumbent_rows = yield from scores.compute_metrics()
+            self.metrics.incumbent = yield from incumbent.compute_metrics()
 
 
-def _iterate_column(job: Job, data: SiloData, name: str, indexes: Words) -> Iterator[Floats]:
-    """Yield the parts of a number column at the ascending `indexes`, with NaN for null."""
+class _IncumbentScores:
+    """Like `ReleasedScores`. A fraud score may have any scale, so it has no loss."""
+
+    def __init__(self, job: Job, directory: Path) -> None:
+        self.row_count = self._positive_count = 0
+        self._job = job
+        self._summary = np.zeros(get_summary_size(job), np.int64)
+        self._ranking = ExactRanking(1, job.validation.false_positive_rate, directory)
+
+    def add_rows(self, scores: Floats, rows: Rows) -> None:
+        job, labels = self._job, rows.labels
+        self.row_count += len(rows)
+        if isinstance(job.model.loss, MseSpec):
+            outputs = standardize_targets(job.model.loss, scores)[:, None]
+            self._summary += summarize_scores(job, outputs, labels, row_weights=rows.weights)
+        else:
+            self._positive_count += int(labels.sum())
+            self._ranking.add_rows(scores[:, None], labels[:, None] > 0)
+
+    def compute_metrics(self) -> Generator[None, None, dict[str, float]]:
+        if isinstance(self._job.model.loss, MseSpec):
+            return compute_metrics(self._job, self._summary)
+        metrics = yield from self._ranking.compute_metrics()
+        return {"row_count": self.row_count, "positive_count": self._positive_count, **metrics}
+
+
+def _iterate_column(
+    job: Job, data: SiloData, name: str, indexes: RowSet
+) -> Iterator[tuple[Words, Floats]]:
+    """Yield in parts those of `indexes` that have a value in a number column, and the values."""
     from duotrain.data.readers.reader import read_values
 
     column_job = Job(
@@ -144,21 +170,8 @@ def _iterate_column(job: Job, data: SiloData, name: str, indexes: Words) -> Iter
     )
     start = 0
     for batch in (batch for path in data.list_paths() for batch in read_values(column_job, path)):
-        first, last = np.searchsorted(indexes, [start, start + len(batch)])
-        yield batch.values[0, indexes[first:last] - start]
+        rows = indexes.list_rows_between(start, start + len(batch))
+        values = batch.values[0, rows - start]
+        has_value = ~np.isnan(values)
+        yield rows[has_value], values[has_value]
         start += len(batch)
-
-
-def _compute_incumbent_metrics(
-    job: Job, scores: Floats, labels: Floats, weights: Floats | None
-) -> dict[str, float]:
-    """A fraud score may have any scale, so it has no loss."""
-    if isinstance(job.model.loss, MseSpec):
-        outputs = standardize_targets(job.model.loss, scores)[:, None]
-        return compute_metrics(job, summarize_scores(job, outputs, labels, row_weights=weights))
-    metrics: dict[str, float] = {"row_count": len(labels), "positive_count": int(labels.sum())}
-    curve = build_exact_curve([scores], [labels > 0])
-    if curve.has_both_classes:
-        values = curve.compute_metrics(job.validation.false_positive_rate)
-        metrics |= average_classes(RANKING_METRIC_NAMES, [values])
-    return metrics

@@ -13,7 +13,7 @@ from duotrain.runtime.links import ExclusiveLink
 from duotrain.runtime.mailbox import Mailbox
 from duotrain.training.model import SplitModel, Sum, SumPart
 from duotrain.training.passes import ROW_KINDS
-from duotrain.training.placement.topology import Pair, split_chunks, split_evenly
+from duotrain.training.placement.topology import EvenSpans, Pair, split_chunks, split_evenly
 from duotrain.training.programs import list_parameter_tasks, list_task_sums
 from duotrain.training.row_memory import plan_chunks
 from duotrain.worker.links import WorkerLinks
@@ -80,7 +80,7 @@ class WorkerTaskPlan:
         indexes = self.topology.group_indexes if self.topology.groups[1:] else []
         return {i for i, group_index in enumerate(indexes) if group_index != self._group_index}
 
-    def split_route(self, silo_index: int, row_count: int) -> list[slice]:
+    def split_route(self, silo_index: int, row_count: int) -> EvenSpans:
         plan = self._chunk_plan
         if silo_index in self.attempt.slow_silos:
             plan = plan.shorten_chunks()

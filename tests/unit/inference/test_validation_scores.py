@@ -15,6 +15,7 @@ from duotrain.training.model import SplitModel
 from duotrain.training.released_scores import ReleasedScores
 from duotrain.training.silo_rows.silo_data import SiloData
 from support.cluster_harness import create_table, create_workspace, write_silos
+from support.generators import run_generator
 from support.ranking_oracle import check_ranking_bounds, compute_ranking_metrics
 from support.scale_harness import list_layers
 
@@ -56,10 +57,11 @@ class TrainedRun:
         data = SiloData(self.model.job, data_path, None, directory / "cache", isolate=False)
         data.scan_files()
         data.open_tables(self.model.statistics)
+        self.cache_directory = data.cache_directory
         self.chunk = data.read_chunk(np.arange(ROW_COUNT), 0)
 
     def score_rows(self):
-        scores = ReleasedScores(SplitModel(self.model.job), self.model)
+        scores = ReleasedScores(SplitModel(self.model.job), self.model, self.cache_directory)
         scores.add_chunk(self.chunk)
         return scores
 
@@ -98,14 +100,14 @@ def test_validation_logits_are_within_the_bound_from_the_weight_norms(tmp_path, 
     logits, error_bounds = compute_logits_and_error_bounds(run.model, run.chunk.rows)
     errors = np.abs(logits - rounded)[:, 0]
     assert (errors <= error_bounds).all()
-    assert scores.compute_metrics()["max_logit_error"] == pytest.approx(errors.max())
+    assert run_generator(scores.compute_metrics())["max_logit_error"] == pytest.approx(errors.max())
 
 
 @pytest.mark.parametrize("job_name", ["sgd", "private", "deep", "deep_private", "coarse"])
 def test_bounds_enclose_the_metrics_of_predict(tmp_path, job_name):
     run = TrainedRun(tmp_path, job_name)
     check_ranking_bounds(run.metrics, run.scores[:, None], run.labels)
-    own = run.score_rows().compute_metrics()
+    own = run_generator(run.score_rows().compute_metrics())
     expected = compute_ranking_metrics(run.scores[:, None], run.labels)
     assert {name: own[name] for name in expected} == pytest.approx(expected, rel=1e-12)
     assert own["outside_margin_count"] == 0
@@ -113,7 +115,10 @@ def test_bounds_enclose_the_metrics_of_predict(tmp_path, job_name):
 
 def test_final_loss_equals_that_of_predict_at_the_largest_weight_limit(tmp_path):
     run = TrainedRun(tmp_path, "regression")
-    own, expected = run.score_rows().compute_metrics(), np.mean((run.scores - run.labels) ** 2)
+    own, expected = (
+        run_generator(run.score_rows().compute_metrics()),
+        np.mean((run.scores - run.labels) ** 2),
+    )
     assert own["loss"] == pytest.approx(expected, rel=1e-9)
     assert abs(np.sqrt(run.metrics["loss"]) - np.sqrt(expected)) <= own["max_logit_error"]
 
@@ -123,10 +128,9 @@ def test_rows_that_rounding_moves_beyond_the_margin_are_counted(tmp_path):
     run = TrainedRun(tmp_path, "private")
     run.model.tensors["server.0.weight"][:, 0] = 0
     run.chunk.rows.numeric[:20, 0] = 4000 * 2**16
-    assert 10 < run.score_rows().compute_metrics()["outside_margin_count"] <= 20
+    assert 10 < run_generator(run.score_rows().compute_metrics())["outside_margin_count"] <= 20
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it keeps each row's score")
 def test_memory_of_a_validation_does_not_grow_with_its_rows(tmp_path):
     """1 GB leaves about 2 bytes for each of a bank's 214 million rows."""
     run = TrainedRun(tmp_path, "sgd")

@@ -5,7 +5,7 @@ servers reduce the summed counts on shares, so the silos get only each ranking m
 Unlike a sort, this gives the dealer no mask of a single row.
 """
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable
 
 import numpy as np
 
@@ -53,9 +53,9 @@ async def reduce_sub_bins(engine: Engine[T], job: Job, counts: T) -> T:
     return await engine.absorb_offset(engine.concatenate(await engine.gather(*branches)))
 
 
-def refine_summary(job: Job, summary: Words, key_arrays: Sequence[Words]) -> Words:
-    """Append the numerators in plaintext. key_arrays has the keys of all rows, or is empty."""
-    if not key_arrays:
+def refine_summary(job: Job, summary: Words, key_arrays: Iterable[Words]) -> Words:
+    """Append the numerators in plaintext, if the job has sub-bins. key_arrays has all rows."""
+    if not count_refined_classes(job):
         return summary
     counts = count_sub_bins(job, summary, key_arrays)
     return np.append(summary, run_immediately(reduce_sub_bins(PlainEngine(), job, counts)))

@@ -50,7 +50,7 @@ def get_limb_layout(job: Job) -> tuple[int, int, int]:
 def get_summary_size(job: Job) -> int:
     """Return the number of words in a summary."""
     histogram_size = get_histogram_size(_get_resolution_bits(job))
-    return get_sums_size(job) + _get_histogram_count(job) * histogram_size
+    return get_sums_size(job) + count_histograms(job) * histogram_size
 
 
 def get_sums_size(job: Job) -> int:
@@ -71,7 +71,7 @@ def count_refined_classes(job: Job) -> int:
     """
     if not job.get_rules().has_sub_bins or job.training.straggler_policy == "defer":
         return 0
-    count = _get_histogram_count(job)
+    count = count_histograms(job)
     return count if count <= _MAX_REFINED_CLASS_COUNT else 0
 
 
@@ -113,7 +113,7 @@ def summarize_scores(
 
 def list_ranked_columns(job: Job, logits: Floats, labels: Floats) -> list[tuple[Floats, Words]]:
     """Return the rows' log odds and binary labels, for each class with a histogram."""
-    count = _get_histogram_count(job)
+    count = count_histograms(job)
     if not isinstance(job.model.loss, CrossEntropySpec):
         return [(logits[:, 0], (labels > 0).astype(np.int64))] * count
     log_odds = compute_class_log_odds(logits)
@@ -193,14 +193,14 @@ def get_sum_names(job: Job) -> tuple[str, ...]:
 
 def get_histograms(job: Job, summary: Words) -> Words:
     stop = len(summary) - _get_numerators(job, summary).size
-    return summary[get_sums_size(job) : stop].reshape(_get_histogram_count(job), -1)
+    return summary[get_sums_size(job) : stop].reshape(count_histograms(job), -1)
 
 
 def _has_ranking_metrics(job: Job) -> bool:
-    return 0 < _get_histogram_count(job) <= _MAX_RANKED_CLASS_COUNT
+    return 0 < count_histograms(job) <= _MAX_RANKED_CLASS_COUNT
 
 
-def _get_histogram_count(job: Job) -> int:
+def count_histograms(job: Job) -> int:
     count = 0 if isinstance(job.model.loss, MseSpec) else job.get_output_width()
     return (
         count if count <= _MAX_RANKED_CLASS_COUNT or not job.get_rules().has_fine_histograms else 0

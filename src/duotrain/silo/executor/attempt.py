@@ -33,6 +33,7 @@ from duotrain.silo.executor.messages import (
     Event,
     ExecutorMemory,
     ExecutorSettings,
+    KeysReady,
     Prepare,
     RangeExceeded,
     SumReady,
@@ -100,7 +101,7 @@ class ExecutorAttempt:
             for name in SILO_TERM_SUMS
         }
         self._row_indexes = {
-            route: np.frombuffer(indexes, np.int64)
+            route: np.frombuffer(indexes, np.int64) if isinstance(indexes, bytes) else indexes
             for route, indexes in command.row_indexes.items()
         }
         self._chunks = {
@@ -109,7 +110,6 @@ class ExecutorAttempt:
         }
         chunk_count = sum(map(len, self._chunks.values()))
         self._missing_chunk_counts = dict.fromkeys(Sum, chunk_count)
-        self._key_arrays: list[Words] = []
 
     def start(self) -> None:
         for term in self._terms.values():
@@ -197,7 +197,8 @@ class ExecutorAttempt:
             chunk = context.data.read_chunk(
                 row_indexes[spans[index]], context.settings.global_offset
             )
-            owner = get_row_pass(model, command.kind, self._key_arrays).own_rows(
+            key_arrays: list[Words] = []
+            owner = get_row_pass(model, command.kind, key_arrays).own_rows(
                 model, context.memory.weights, chunk, command.step, self._terms[Sum.SILO]
             )
             if model.has_server_layers:
@@ -208,6 +209,8 @@ class ExecutorAttempt:
                 await self._wait_for_own_iteration()
                 next(owner, None)
                 self._count_chunk(Sum.SERVER)
+            for keys in key_arrays:
+                context.send_event(KeysReady(self.id, keys.tobytes()))
             self._count_chunk(Sum.SILO)
 
         async def run_checked_chunk(index: int) -> None:
@@ -341,10 +344,7 @@ class ExecutorAttempt:
     def _count_chunk(self, name: Sum) -> None:
         self._missing_chunk_counts[name] -= 1
         if not self._missing_chunk_counts[name]:
-            keys = b""
-            if name is Sum.SILO:
-                keys, self._key_arrays = b"".join(array.data for array in self._key_arrays), []
-            self._context.send_event(SumReady(self.id, name, keys))
+            self._context.send_event(SumReady(self.id, name))
 
 
 def _group_material(arrays: list[Words]) -> list[list[Words]]:

@@ -12,6 +12,7 @@ import numpy as np
 
 from duotrain.config.consortium import Consortium
 from duotrain.config.job import Job
+from duotrain.data.preparation.row_set import RowSet
 from duotrain.net.uplink.access_link import get_link_memory_bytes
 from duotrain.protocol.messages import Close, Failure, Ping, Pong
 from duotrain.ring.types import Words
@@ -46,13 +47,16 @@ class OpenTables(msgspec.Struct, frozen=True, tag=True):
 
 
 class Prepare(msgspec.Struct, frozen=True, tag=True):
-    """Send the input-independent material. row_indexes maps a route to its local rows."""
+    """Send the input-independent material. row_indexes maps a route to its local rows.
+
+    A step has the bytes of an index array, and a validation a RowSet.
+    """
 
     attempt_id: bytes
     kind: Kind
     step: int
     weight_seeds: list[bytes]
-    row_indexes: dict[int, bytes]
+    row_indexes: dict[int, bytes | RowSet]
     route_pairs: list[Pair]
     task_pairs: dict[int, Pair]
     narrow_bit_count: int
@@ -85,8 +89,13 @@ class SumReady(msgspec.Struct, frozen=True, tag=True):
 
     attempt_id: bytes
     name: Sum
-    keys: bytes = b""
-    """With Sum.SILO of a validation that has sub-bins, the keys of the executor's rows."""
+
+
+class KeysReady(msgspec.Struct, frozen=True, tag=True):
+    """The keys of some rows of a validation with sub-bins. All precede the SumReady of Sum.SILO."""
+
+    attempt_id: bytes
+    keys: bytes
 
 
 class UploadSent(msgspec.Struct, frozen=True, tag=True):
@@ -111,7 +120,7 @@ class DataUnavailable(msgspec.Struct, frozen=True, tag=True):
 
 
 Command = OpenTables | Prepare | Start | TaskInput | Close
-AttemptEvent = SumReady | UploadSent | RangeExceeded | Failure
+AttemptEvent = SumReady | KeysReady | UploadSent | RangeExceeded | Failure
 Event = AttemptEvent | DataUnavailable
 ChildCommand = Command | Ping
 ChildEvent = Event | Pong

@@ -42,7 +42,7 @@ class PlainPort:
         kind: str,
         stored: Mapping[str, Words],
         sum_rows: SumRows = lambda weights: (),
-        key_arrays: Sequence[Words] = (),
+        key_arrays: Iterable[Words] = (),
         remote_sum: RemoteSum | None = None,
     ) -> None:
         sizes = model.get_sum_sizes(kind)

@@ -7,7 +7,8 @@ weights. None of it affects the result.
 
 import itertools
 from collections import defaultdict
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import dataclass
 from typing import Literal
 
 from duotrain.config.consortium import Consortium
@@ -183,13 +184,30 @@ class Topology:
         return self.groups[self.group_indexes[silo_index]]
 
 
+@dataclass(frozen=True, slots=True)
+class EvenSpans:
+    """`count` consecutive slices of range(size), computed on access: a validation has millions."""
+
+    size: int
+    count: int
+
+    def __len__(self) -> int:
+        return self.count
+
+    def __getitem__(self, index: int) -> slice:
+        index = range(self.count)[index]
+        return slice(self.size * index // self.count, self.size * (index + 1) // self.count)
+
+    def __iter__(self) -> Iterator[slice]:
+        return map(self.__getitem__, range(self.count))
+
+
 def split_evenly(size: int, count: int) -> list[slice]:
-    edges = [size * index // max(count, 1) for index in range(count + 1)]
-    return [slice(*pair) for pair in itertools.pairwise(edges)]
+    return list(EvenSpans(size, count))
 
 
-def split_chunks(row_count: int, chunk_row_count: int = CHUNK_ROW_COUNT) -> list[slice]:
-    return split_evenly(row_count, -(-row_count // chunk_row_count))
+def split_chunks(row_count: int, chunk_row_count: int = CHUNK_ROW_COUNT) -> EvenSpans:
+    return EvenSpans(row_count, -(-row_count // chunk_row_count))
 
 
 def choose_dealers(

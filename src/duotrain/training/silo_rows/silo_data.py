@@ -14,6 +14,7 @@ from duotrain.data.batching.batches import BatchStream
 from duotrain.data.cell_forms import ColumnForm, check_validation_forms
 from duotrain.data.input_summary import InputSummary
 from duotrain.data.preparation.holdout import Holdout
+from duotrain.data.preparation.row_set import RowSet, create_row_set
 from duotrain.data.preparation.table import Table, open_table, scan_table
 from duotrain.data.rows import Rows
 from duotrain.data.statistics import Statistics
@@ -73,6 +74,7 @@ class SiloData:
         isolate: bool = True,
     ) -> None:
         self._job, self._isolate = job, isolate
+        self.cache_directory = cache_directory
         self.file_digests: list[bytes] = []
         """The content that `open_tables` requires. A process that does not scan must set it."""
         self.holdout: Holdout
@@ -126,18 +128,15 @@ class SiloData:
             self._prefetcher = self._prefetcher or RowPrefetcher(self._tables[0], self.holdout)
             self._prefetcher.prefetch_steps(stream, silo_index, step, debt)
 
-    def get_validation_indexes(self, stream: BatchStream, silo_index: int) -> Words:
+    def get_validation_indexes(self, stream: BatchStream, silo_index: int) -> RowSet:
         """Return the local indexes of the held-out rows and of the validation file's rows."""
-        held_out = self.holdout.list_held_out_rows(), stream.list_skipped_rows(silo_index)
-        end = sum(table.row_count for table in self._tables)
-        parts = [*held_out, np.arange(self._tables[0].row_count, end)]
-        largest = max(parts, key=len)  # Concatenating would double its memory.
-        return largest if len(largest) == sum(map(len, parts)) else np.concatenate(parts)
+        file_rows = range(self._tables[0].row_count, sum(each.row_count for each in self._tables))
+        return create_row_set(self.holdout.bitmap, stream.list_skipped_rows(silo_index), file_rows)
 
     def list_paths(self) -> list[Path]:
         return [path for _, path, _ in self._files]
 
-    def iterate_chunks(self, local_indexes: Words) -> Iterator[Chunk]:
+    def iterate_chunks(self, local_indexes: Words | RowSet) -> Iterator[Chunk]:
         """Yield chunks whose activations stay in the processor's cache."""
         for span in split_chunks(len(local_indexes), _SCORING_ROW_COUNT):
             yield self.read_chunk(local_indexes[span], 0)

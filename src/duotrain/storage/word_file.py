@@ -1,4 +1,4 @@
-"""A temporary file of words, for a masked export that is too large to keep in memory."""
+"""A temporary file of words, for values that are too many to keep in memory."""
 
 import tempfile
 import weakref

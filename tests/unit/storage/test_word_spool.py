@@ -1,0 +1,53 @@
+"""A spool returns its words, whichever of them are on the disk."""
+
+import errno
+import tempfile
+
+import numpy as np
+import pytest
+
+from duotrain.storage import word_spool
+from duotrain.storage.word_spool import WordSpool
+
+
+@pytest.fixture(autouse=True)
+def set_small_blocks(monkeypatch):
+    monkeypatch.setattr(word_spool, "BLOCK_WORD_COUNT", 10)
+
+
+def check_content(spool, expected):
+    assert np.array_equal(np.concatenate(list(spool)), expected)
+    for start in range(expected.size):
+        for stop in range(start, expected.size + 1):
+            assert np.array_equal(spool.read_span(slice(start, stop)), expected.flat[start:stop])
+
+
+def test_spool_returns_its_rows_and_has_no_file_name(tmp_path):
+    spool, rows = WordSpool(tmp_path, 3), np.arange(75).reshape(-1, 3)
+    for part in np.split(rows, [1, 1, 2, 14, 15]):
+        spool.append_words(part)
+    check_content(spool, rows)
+    assert not list(tmp_path.iterdir())
+
+
+def test_words_stay_in_memory_while_the_disk_is_full(tmp_path, monkeypatch, caplog):
+    file, free_bytes = tempfile.TemporaryFile(buffering=0, dir=tmp_path), [100]  # noqa: SIM115
+    write_bytes = file.write
+
+    def write_until_full(content):
+        if not (count := min(len(content), free_bytes[0])):
+            raise OSError(errno.ENOSPC, "No space left on device")
+        free_bytes[0] -= count
+        return write_bytes(content[:count])
+
+    file.write = write_until_full
+    monkeypatch.setattr(tempfile, "TemporaryFile", lambda **_: file)
+    spool, rows = WordSpool(tmp_path), np.arange(55).reshape(-1, 1)
+    for row in rows[:45]:
+        spool.append_words(row)
+    check_content(spool, rows[:45])
+    assert caplog.text.count("is full") == 1
+    free_bytes[0] = 1000
+    spool.append_words(rows[45:])
+    check_content(spool, rows)
+    assert file.seek(0, 2) == 50 * 8
