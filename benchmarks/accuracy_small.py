@@ -1,6 +1,6 @@
 """Measure why small jobs end far from PyTorch float64, as relative L2 distances of all weights.
 
-Usage: python benchmarks/accuracy_small.py [--seeds 1 2 7]
+Usage: python benchmarks/accuracy_small.py [--seeds 1 2 7] [--batch-sizes 32 128]
 """
 
 import argparse
@@ -20,7 +20,9 @@ from support.whole_run import OPTIMIZERS, SmallRun
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seeds", type=int, nargs="+", default=[1, 2, 7])
-    for setting in itertools.product(OPTIMIZERS, (32, 128), parser.parse_args().seeds):
+    parser.add_argument("--batch-sizes", type=int, nargs="+", default=[32, 128])
+    arguments = parser.parse_args()
+    for setting in itertools.product(OPTIMIZERS, arguments.batch_sizes, arguments.seeds):
         with tempfile.TemporaryDirectory() as directory:
             run = SmallRun(Path(directory), *setting)
         expected = run.train_oracle()

@@ -43,3 +43,65 @@ The gradient's bound is still derived only for linear and ReLU layers.
 
 An independent review kept this a known issue. No program has a whole-run tolerance for every job, but float32 meets 2e-3 in all 12 of these, and fixed point in none.
 So a design with more fraction bits could do better, and a tolerance per update says less than one for the model after step N.
+
+## More fraction bits
+
+The proposal: a job with a small batch or narrow layers spends its spare bits of the 64 on fraction bits, without lower limits.
+
+### What the bits give
+
+`experiments/more-fraction-bits.patch` applies to commit 97b97042, and sets the reference's scales from `SILO_BITS` and `SERVER_BITS`. It lowers the limits as far as that needs,
+and takes the plan with truncations and the wide update. Loss gradients get 21 to 26 bits, and with Adam the server weights have one bit fewer.
+Each optimizer has the 6 jobs above and 40 with the unseen seeds 101 to 120. A cell has the jobs within 2e-3 of those 6 and 40, then the median and the largest distance of the 40.
+
+| Arithmetic | SGD | Adam |
+|---|---|---|
+| Today | 0, 0; 6.3e-2, 0.15 | 0, 0; 8.9e-3, 5.8e-2 |
+| 20 bits | 0, 11; 1.7e-2, 0.11 | 2, 17; 3.1e-3, 1.6e-2 |
+| 22 bits | 5, 31; 2.4e-7, 4.7e-2 | 3, 20; 2.0e-3, 1.8e-2 |
+| 24 bits | 5, 37; 9.8e-8, 4.7e-2 | 3, 21; 1.9e-3, 1.7e-2 |
+| 18 bits in the silos' features and activations, 24 at the servers | 0, 14; 9.8e-3, 6.4e-2 | 2, 17; 3.0e-3, 1.5e-2 |
+| Float32 | 6, 32; 6.8e-7, 2.9e-2 | 6, 36; 8.5e-7, 5.9e-3 |
+
+**Wrong guess: float32 meets the tolerance in such jobs.** That came from three seeds. It missed in 12 of the 80 new jobs, and in 25 of 40 with batches of 512 or 4,096 rows, which have more ReLU inputs.
+
+The job of the expected failure ends at 1.7e-7 with 22 bits. So that test can be made to pass, while 33 of the 92 jobs still miss.
+
+### Which rounding matters
+
+A float64 emulation in NumPy rounded one value at a time, at today's resolution. Jobs within 2e-3, of 46 per optimizer:
+
+| Only rounded value | Bits | SGD | Adam |
+|---|---|---|---|
+| Features | 16 | 5 | 14 |
+| Silo weights | 20 | 23 | 35 |
+| Silo activations | 16 | 15 | 24 |
+| Server inputs, relative to the row's norm | 15 | 1 | 7 |
+| Server weights | 16 | 0 | 3 |
+| Loss gradient, with dither | 8 | 0 | 0 |
+| A row's gradient in the silo layers | 24 | 44 | 46 |
+| The mantissa of Adam's inverse root | 11 | | 30 |
+| All of them | 22 | 44 | 42 |
+| All of them | 28 | 46 | 46 |
+
+**Wrong guess: the forward pass decides.** With 24 bits there and today's loss gradient, no job met the tolerance: its noise moves the weights, and they switch the ReLUs.
+With 13, 16 and 20 bits in the loss gradient and 24 elsewhere, 22, 71 and 86 of the 92 jobs did.
+
+### The budget for 22 bits
+
+| Value | Bits with today's limits | Available | Depends on the batch or the width | Limit in the patch |
+|---|---|---|---|---|
+| A cached feature | 1 + 13 + 22 = 36 | 32 | No | 511, from 8,192 |
+| A silo layer's product | 15 + 22 + 10 + 22 = 69 | 62 | No: the limits are on norms | Activations 512, from 32,768; weights 256, from 1,024 |
+| A logit without truncations | 22 + 26 + 26 = 74 | 62 | No | Truncations in place of fused layers |
+| The last server layer's gradient sum, with 20 bits in the loss gradient | 26 + 18 + 20 = 64 | 61 | Yes | At 128 rows: the sum 4,000, from 257,000; a row 360, from 15,000 |
+| Adam's inverse root | About 22 | A table with 11 | No | Unchanged, so Adam gains nothing beyond 22 bits |
+
+Only the gradient sums gain from a small batch. The silo layers have one spare bit, and the variant with two more and generous servers met the tolerance in 33 of 92 jobs.
+
+| Option | Assessment |
+|---|---|
+| Spare bits only | Ruled out: there are almost none |
+| 22 bits with lower limits | Jobs that train today would be refused, 16 to 64 times sooner. Adam would still miss in 23 of 46 jobs, against float32's 4 |
+| 22 bits with today's limits | Possible, and not built. It needs wider cached features, also in `predict` and ONNX, products in two words in every silo layer, a third server plan, and new protocols for Adam's root, the clip factor (1e-3) and the loss on shares (3e-4). The wide SGD update alone takes 23 rounds instead of 3. The result would still miss 2e-3 about as often as float32 |
+| **Chosen:** keep the arithmetic | The known issue stays, with these figures |

@@ -12,6 +12,8 @@
 fix](refusal-names-wrong-layer.md). The bank could instead continue with a zero gradient when `u` exceeds its bound, and leave the
 error to the servers' check. That was rejected without being built: a deviating server could then remove a chunk's rows from the silo
 layers' sum by altering one word, where today it ends the run.
+Keeping the failure and refining only its message was rejected too. It would open the servers' check after a final failure, which gives a deviating
+server further results, and that check needs the terms of every chunk, including those that the failure cancels.
 
 **Cost.** None.
 
