@@ -22,14 +22,14 @@ from duotrain.protocol.attempts import (
     get_chain_head,
     refuse_attempt,
 )
-from duotrain.protocol.failures import ProtocolViolation
+from duotrain.protocol.failures import ProtocolViolation, create_plan_refusal
 from duotrain.protocol.messages import NONCE_BYTES
 from duotrain.protocol.release_policy import allows_release, list_next_kinds
 from duotrain.protocol.streaming import MAX_OPEN_ATTEMPT_COUNT
 from duotrain.runtime.links import ExclusiveLink
 from duotrain.runtime.options import NodeOptions
 from duotrain.system.concurrency import discard_futures, run_first
-from duotrain.training.placement.plan_history import PLAN_REFUSAL, PlanHistory, PlanReport
+from duotrain.training.placement.plan_history import PlanHistory, PlanReport
 from duotrain.training.placement.topology import MAX_WORKER_WEIGHT
 from duotrain.training.programs import UPDATE_KINDS
 from duotrain.training.schedule import ChainHead
@@ -292,7 +292,7 @@ class Helper:
         await self._check_kind(attempt, proposal.parent)
         silos.rules.check_plan(attempt, silos.validation_counts)
         if not self._admit_plan(attempt):
-            context.peer.send(messages.Failure(attempt.id, PLAN_REFUSAL))
+            context.peer.send(create_plan_refusal(attempt.id))
             return
         nonce = secrets.token_bytes(NONCE_BYTES)
         accepted = silos.rules.bind_proposal(attempt, nonce)

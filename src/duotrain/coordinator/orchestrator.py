@@ -25,13 +25,19 @@ from duotrain.coordinator.silos.record_stream import SiloLink
 from duotrain.coordinator.step_timing import StepTimingLog
 from duotrain.errors import DuotrainError, RangeError
 from duotrain.protocol import messages
-from duotrain.protocol.failures import SUM_OVERFLOW, ProtocolViolation, RunHalted, quote_failure
+from duotrain.protocol.failures import (
+    SUM_OVERFLOW_REASON,
+    ProtocolViolation,
+    RunHalted,
+    create_plan_refusal,
+    quote_failure,
+)
+from duotrain.protocol.messages import ALL_ATTEMPTS, FailureKind
 from duotrain.protocol.top_ups import allows_top_ups
 from duotrain.ring.types import WORD_BYTES
 from duotrain.runtime.links import ExclusiveLink, refuse_message
 from duotrain.runtime.options import NodeOptions
 from duotrain.system.concurrency import run_all, run_first
-from duotrain.training.placement.plan_history import PLAN_REFUSAL
 from duotrain.training.placement.topology import (
     is_remote,
 )
@@ -39,6 +45,10 @@ from duotrain.training.placement.topology import (
 
 class AttemptFailedError(DuotrainError):
     """The attempt was dropped before its commit. A retry is a new attempt."""
+
+    def __init__(self, reason: str, kind: FailureKind = FailureKind.FAULT) -> None:
+        super().__init__(reason)
+        self.kind = kind
 
 
 class Orchestrator:
@@ -148,7 +158,7 @@ class Orchestrator:
                 self._failures.record_failure(str(error), self._pipeline.get_running_seconds())
                 context.monitor.record_event("abort", step=position.step + 1, reason=str(error))
                 self._pipeline = self._pipeline.drop_attempts()
-                await asyncio.sleep(retries.record_failure(str(error)))
+                await asyncio.sleep(retries.record_failure(error.kind, str(error)))
         await schedule.waits.wait_for_export(position.record_index)
 
     async def _omit_absent_silos(self) -> None:
@@ -156,7 +166,7 @@ class Orchestrator:
         names = self._schedule.waits.absent_names
         for attempt in self._pipeline.attempts:
             if attempt.kind != "export" and not attempt.failure.done():
-                attempt.failure.set_result(messages.Failure(b"", f"{names[0]} is absent"))
+                attempt.failure.set_result(messages.Failure(ALL_ATTEMPTS, f"{names[0]} is absent"))
         self._context.silos.allow_early_session_config()
         self._context.changes.notify()
         await asyncio.Event().wait()
@@ -184,7 +194,9 @@ class Orchestrator:
             seconds = await self._watchdog.wait_for_stall()
             if (attempt := self._pipeline.attempts[0]).is_committing:
                 raise SessionError(f"A commit made no progress for {seconds:g} s.")
-            attempt.fail(messages.Failure(b"", f"the attempt made no progress for {seconds:g} s"))
+            attempt.fail(
+                messages.Failure(ALL_ATTEMPTS, f"the attempt made no progress for {seconds:g} s")
+            )
 
     async def _raise_failed_check(self, attempt: OpenAttempt) -> None:
         """Run until a failed range check forbids the attempt."""
@@ -204,11 +216,11 @@ class Orchestrator:
         )
         self._status.undeferrable_names = []
         if isinstance(outcome, messages.Failure):
-            if outcome.reason == PLAN_REFUSAL and attempt.kind == "step":
+            if outcome.kind is FailureKind.PLAN_REFUSAL and attempt.kind == "step":
                 self._status.undeferrable_names = self._list_deferred_names(attempt)
             if attempt.failed_link is not None:
                 self._stragglers.failures.record_failure(attempt.failed_link)
-            raise AttemptFailedError(outcome.reason)
+            raise AttemptFailedError(outcome.reason, outcome.kind)
         execution, record = outcome
         attempt.is_committing = True
         await execution.commit_record(record)
@@ -289,8 +301,20 @@ class Orchestrator:
             self._pipeline.open_successor()
             await write
 
+    def _handle_silo_failure(self, link: SiloLink, failure: messages.Failure) -> None:
+        """A silo's own text is used only together with its name."""
+        if failure.kind is FailureKind.PLAN_REFUSAL:
+            self._pipeline.handle_failure(create_plan_refusal(failure.attempt_id))
+        elif failure.kind is FailureKind.SUM_OVERFLOW:
+            self._handle_sum_overflow(link, failure.attempt_id)
+        else:
+            reason = f"{failure.reason} (replica {link.hello.replica_index} of {link.name})"
+            self._pipeline.handle_failure(
+                messages.Failure(failure.attempt_id, reason, failure.kind), link
+            )
+
     def _handle_sum_overflow(self, link: SiloLink, attempt_id: bytes) -> None:
-        reason = f"{link.name} reports that {SUM_OVERFLOW}; the run continues with 64 bits"
+        reason = f"{link.name} reports that {SUM_OVERFLOW_REASON}; the run continues with 64 bits"
         if not self._proposals.has_sum_overflow:
             self._context.monitor.record_event("warning", reason=reason)
         self._proposals.has_sum_overflow = True
@@ -312,13 +336,8 @@ class Orchestrator:
             self._pipeline.attempts[0].progress_counts[link] = message.progress_count
         if isinstance(message, messages.Done):
             self._pipeline.handle_done(link, message)
-        elif isinstance(message, messages.Failure) and message.reason == PLAN_REFUSAL:
-            self._pipeline.handle_failure(message)
-        elif isinstance(message, messages.Failure) and message.reason == SUM_OVERFLOW:
-            self._handle_sum_overflow(link, message.attempt_id)
         elif isinstance(message, messages.Failure):
-            reason = f"{message.reason} (replica {link.hello.replica_index} of {link.name})"
-            self._pipeline.handle_failure(messages.Failure(message.attempt_id, reason), link)
+            self._handle_silo_failure(link, message)
         elif not self._pipeline.attempts or self._pipeline.attempts[-1].plan is None:
             self._context.changes.notify()
 

@@ -4,14 +4,13 @@ import traceback
 from pathlib import Path
 
 from duotrain.errors import HaltError, quote_claim
-from duotrain.protocol.messages import Failure
+from duotrain.protocol.messages import Failure, FailureKind
 from duotrain.ring.wire import PayloadSizeError
 from duotrain.system.exit_status import is_transient_error
 from duotrain.system.internal_errors import log_internal_error
 
-UNEXPECTED_PREFIX = "unexpected "
-TRANSIENT_PREFIX = "transient "
-SUM_OVERFLOW = "a term exceeds its share of the narrow sum"
+PLAN_REFUSAL_REASON = "the step's earlier attempts rule out this deferred plan"
+SUM_OVERFLOW_REASON = "a term exceeds its share of the narrow sum"
 
 
 class RunHalted(HaltError):
@@ -28,13 +27,24 @@ class ProtocolViolation(RunHalted):
         )
 
 
+def create_plan_refusal(attempt_id: bytes) -> Failure:
+    return Failure(attempt_id, PLAN_REFUSAL_REASON, FailureKind.PLAN_REFUSAL)
+
+
+def create_sum_overflow(attempt_id: bytes) -> Failure:
+    return Failure(attempt_id, SUM_OVERFLOW_REASON, FailureKind.SUM_OVERFLOW)
+
+
+def _create_error_failure(attempt_id: bytes, kind: FailureKind, description: str) -> Failure:
+    return Failure(attempt_id, f"{kind.name.lower()} {description}", kind)
+
+
 def quote_failure(sender_name: str, failure: Failure) -> Failure:
-    """Name the sender of a reason that may end up in this node's error. Keep its prefix."""
-    for prefix in UNEXPECTED_PREFIX, TRANSIENT_PREFIX:
-        if failure.reason.startswith(prefix):
-            claim = quote_claim(sender_name, failure.reason)
-            return Failure(failure.attempt_id, f"{prefix}error; {claim}")
-    return failure
+    """Name the sender of a reason that may end up in this node's error."""
+    if failure.kind not in (FailureKind.UNEXPECTED, FailureKind.TRANSIENT):
+        return failure
+    claim = quote_claim(sender_name, failure.reason)
+    return _create_error_failure(failure.attempt_id, failure.kind, f"error; {claim}")
 
 
 def describe_failure(attempt_id: bytes, error: BaseException) -> Failure:
@@ -43,9 +53,9 @@ def describe_failure(attempt_id: bytes, error: BaseException) -> Failure:
     The error is also logged here, because the orchestrator ignores a closed attempt's Failure.
     """
     if isinstance(error, PayloadSizeError):
-        return Failure(attempt_id, f"{UNEXPECTED_PREFIX}{error}")
+        return _create_error_failure(attempt_id, FailureKind.UNEXPECTED, str(error))
     log_internal_error(error)
     frames = traceback.extract_tb(error.__traceback__)[-3:]
     locations = " > ".join(f"{Path(frame.filename).name}:{frame.lineno}" for frame in frames)
-    prefix = TRANSIENT_PREFIX if is_transient_error(error) else UNEXPECTED_PREFIX
-    return Failure(attempt_id, f"{prefix}{type(error).__name__} at {locations}")
+    kind = FailureKind.TRANSIENT if is_transient_error(error) else FailureKind.UNEXPECTED
+    return _create_error_failure(attempt_id, kind, f"{type(error).__name__} at {locations}")

@@ -4,6 +4,7 @@ No field holds a value that promise P3 protects. Payloads are masked values. dat
 the messages that carry an attempt's tensors to and from the workers.
 """
 
+import enum
 from typing import Annotated, Literal
 
 import msgspec
@@ -22,6 +23,8 @@ from duotrain.training.schedule import Kind
 
 NONCE_BYTES = 16
 """An attempt ID starts with the orchestrator's nonce. attempts.py derives the rest."""
+ALL_ATTEMPTS = b""
+"""As the attempt_id of a Failure, it matches every open attempt."""
 ENCRYPTED_METRICS_BYTES = 288
 
 OpeningName = Literal["released", "state", "gradient"]
@@ -220,11 +223,27 @@ class Close(BaseMessage, frozen=True):
     is_retained: bool = False
 
 
+class FailureKind(enum.IntEnum):
+    """Decides the orchestrator's response to a Failure. The reason is only for operators."""
+
+    FAULT = 0
+    """A party or a link was lost. Retried without limit."""
+    UNEXPECTED = 1
+    """An internal error. The run halts if it repeats."""
+    TRANSIENT = 2
+    """A lack of memory or file descriptors. The orchestrator exits if it lasts."""
+    PLAN_REFUSAL = 3
+    """Not final: an orchestrator that has restarted does not know the step's earlier attempts."""
+    SUM_OVERFLOW = 4
+    """The retry and every later step use 64-bit sums."""
+
+
 class Failure(BaseMessage, frozen=True):
     """The attempt cannot finish. Toward the orchestrator, which retries it."""
 
     attempt_id: bytes
     reason: PrintableText
+    kind: FailureKind = FailureKind.FAULT
 
     def __post_init__(self) -> None:
         escape_reason(self)

@@ -26,7 +26,7 @@ from duotrain.protocol.attempts import (
     get_chain_head,
     refuse_attempt,
 )
-from duotrain.protocol.failures import SUM_OVERFLOW
+from duotrain.protocol.failures import create_plan_refusal, create_sum_overflow
 from duotrain.protocol.release_policy import (
     RunTerms,
     check_logits,
@@ -62,7 +62,7 @@ from duotrain.storage.word_spool import WordSpool
 from duotrain.system.concurrency import Notifier
 from duotrain.training.continued_runs.sealed_state import get_attempt_origin
 from duotrain.training.model import SILO_TERM_SUMS, SplitModel, Sum
-from duotrain.training.placement.plan_history import PLAN_REFUSAL, PlanHistory
+from duotrain.training.placement.plan_history import PlanHistory
 from duotrain.training.placement.run_layout import RunLayout
 from duotrain.training.placement.topology import Topology, split_evenly
 from duotrain.training.programs import (
@@ -135,7 +135,7 @@ class SiloAttempt:
         await self._wait_for_uplink()
         indexes = self._select_rows()
         if not admit_attempt(context.plans, context.layout, attempt, context.follower.record):
-            orchestrator.send(messages.Failure(attempt.id, PLAN_REFUSAL))
+            orchestrator.send(create_plan_refusal(attempt.id))
             return
         if context.plans.needs_write(
             attempt.step, attempt.debts, attempt.row_counts
@@ -179,7 +179,7 @@ class SiloAttempt:
                 if name is Sum.SILO and not context.term_check.admit_term(
                     attempt, context.silo_index, term
                 ):
-                    orchestrator.send(messages.Failure(attempt.id, SUM_OVERFLOW))
+                    orchestrator.send(create_sum_overflow(attempt.id))
                     return
                 payloads = sharing.send_words(name, term)
                 if name is Sum.SILO and attempt.kind == "step":

@@ -122,8 +122,8 @@ class OpenAttempts:
             if isinstance(event, SumReady):
                 if event.attempt_id == attempt_id:
                     attempt.executor_events.put(event.name, event)
-            elif event.attempt_id in (attempt_id, b""):
-                self._orchestrator.send(messages.Failure(attempt_id, event.reason))
+            elif event.attempt_id in (attempt_id, messages.ALL_ATTEMPTS):
+                self._orchestrator.send(messages.Failure(attempt_id, event.reason, event.kind))
 
     def close_applied(self, record: Record) -> None:
         """Close each attempt whose index the follower has reached by applying record."""

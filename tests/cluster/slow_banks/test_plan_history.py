@@ -6,7 +6,8 @@ import pytest
 
 from duotrain.commit.record import SERVER_NAMES
 from duotrain.coordinator.final_plan import FINAL_PLAN_FILE_NAME
-from duotrain.training.placement.plan_history import PLAN_REFUSAL, PLANS_FILE_NAME, PlanHistory
+from duotrain.protocol.failures import PLAN_REFUSAL_REASON
+from duotrain.training.placement.plan_history import PLANS_FILE_NAME, PlanHistory
 from duotrain.training.placement.run_layout import RunLayout
 from support.cluster_harness import create_workspace
 from support.fault_injection.runner import start_run
@@ -33,7 +34,7 @@ def test_step_with_two_earlier_deferred_plans_waits_for_the_late_bank(tmp_path, 
 
             def list_refusals():
                 aborts = run.read_events("orchestrator", "abort")
-                return [abort for abort in aborts if abort["reason"] == PLAN_REFUSAL]
+                return [abort for abort in aborts if abort["reason"] == PLAN_REFUSAL_REASON]
 
             run.wait_until(lambda: len(list_refusals()) >= 2, "refusals")
             assert run.get_reported_step() == 1
@@ -53,7 +54,7 @@ def replace_plans(run, party_name, debts, late_silos):
 def wait_for_decision_on_step_3(run):
     def is_decided():
         reasons = [abort["reason"] for abort in run.read_events("orchestrator", "abort")]
-        return PLAN_REFUSAL in reasons or run.get_reported_step() > 2
+        return PLAN_REFUSAL_REASON in reasons or run.get_reported_step() > 2
 
     run.wait_until(is_decided, "a refusal or a commit")
 

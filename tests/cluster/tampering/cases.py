@@ -219,6 +219,8 @@ def list_mutations(info: inspect.Type) -> dict[str, Any]:
             return {"replaced": lambda _: create_value(info)}
         case inspect.LiteralType():
             return {name: lambda _, name=name: name for name in info.values}
+        case inspect.EnumType():
+            return {member.name.lower(): lambda _, member=member: member for member in info.cls}
     return {
         inspect.IntType: {
             "incremented": lambda value: value + 1,

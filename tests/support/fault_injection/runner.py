@@ -36,7 +36,6 @@ from duotrain.data.sources.files import find_silo_files, find_validation_file
 from duotrain.launcher.ports import reserve_addresses
 from duotrain.monitoring.status_files import read_events, read_node_status
 from duotrain.net.identities.identity import generate_identity
-from duotrain.protocol.failures import TRANSIENT_PREFIX, UNEXPECTED_PREFIX
 from duotrain.system.exit_status import EXIT_FINAL_FAILURE
 from support.cluster_harness import Workspace, assign_separate_hosts, wait_until
 from support.fault_injection.control import Control
@@ -220,7 +219,7 @@ class FaultRun:
         for name in self.nodes:
             assert "report this as a bug" not in self.read_output(name), self.read_output(name)
         reasons = [event["reason"] for event in self.read_events("orchestrator", "abort")]
-        error_prefixes = UNEXPECTED_PREFIX, TRANSIENT_PREFIX
+        error_prefixes = "unexpected ", "transient "
         assert not [reason for reason in reasons if reason.startswith(error_prefixes)]
         return result
 

@@ -8,7 +8,8 @@ import torch
 
 from duotrain.errors import RangeError
 from duotrain.nn.pytorch.layer import TorchLayer
-from duotrain.protocol.failures import TRANSIENT_PREFIX, describe_failure
+from duotrain.protocol.failures import describe_failure
+from duotrain.protocol.messages import FailureKind
 
 
 @pytest.mark.parametrize("allocate", [torch.empty, np.empty])
@@ -19,4 +20,4 @@ def test_failed_allocation_in_a_module_is_transient(allocate):
     tape = SimpleNamespace(weights=np.zeros(0, np.int64), step=1)
     with pytest.raises((MemoryError, RangeError)) as failure:
         TorchLayer(module).forward(tape, np.zeros((1, 1), np.int64))
-    assert describe_failure(b"", failure.value).reason.startswith(TRANSIENT_PREFIX)
+    assert describe_failure(b"", failure.value).kind is FailureKind.TRANSIENT

@@ -22,6 +22,7 @@ from duotrain.monitoring.status_files import read_events
 from duotrain.net.errors import NetworkError
 from duotrain.net.sockets import bind_socket
 from duotrain.protocol.failures import RunHalted, describe_failure
+from duotrain.protocol.messages import FailureKind
 from duotrain.storage.state_directory import translate_os_errors
 from duotrain.system.exit_status import EXIT_TRANSIENT_FAILURE, is_transient_error
 from support.cluster_harness import create_workspace, run_cli
@@ -116,7 +117,9 @@ def test_a_locked_database_is_transient(tmp_path):
 
 def record_failures(policy, error, count):
     for _ in range(count):
-        policy.record_failure(describe_failure(b"", error).reason)
+        failure = describe_failure(b"", error)
+        assert failure.reason.startswith(("unexpected ", "transient "))
+        policy.record_failure(failure.kind, failure.reason)
 
 
 def test_only_internal_errors_since_the_last_commit_halt_the_run():
@@ -124,7 +127,7 @@ def test_only_internal_errors_since_the_last_commit_halt_the_run():
     record_failures(policy, ValueError(), MAX_UNEXPECTED_RETRY_COUNT)
     policy.record_commit()
     for _ in range(1000):
-        assert policy.record_failure("bank-000 is disconnected") <= 0.5
+        assert policy.record_failure(FailureKind.FAULT, "unexpected end of a stream") <= 0.5
     record_failures(policy, MemoryError(), MAX_UNEXPECTED_RETRY_COUNT + 1)
     record_failures(policy, ValueError(), MAX_UNEXPECTED_RETRY_COUNT)
     with pytest.raises(RunHalted, match="every attempt fails") as caught:

@@ -175,7 +175,7 @@ class Pipeline:
         return Pipeline(self._context, self._planners, self._base, self._top_up_step)
 
     def find_attempts(self, attempt_id: bytes) -> list[OpenAttempt]:
-        """An empty ID matches every attempt."""
+        """ALL_ATTEMPTS is a prefix of every ID."""
         prefix = attempt_id[: messages.NONCE_BYTES]
         return [attempt for attempt in self.attempts if attempt.proposal_id.startswith(prefix)]
 
@@ -190,7 +190,7 @@ class Pipeline:
 
     def handle_worker_loss(self, reason: str) -> None:
         self._is_cache_lost, self._base = True, None
-        self.handle_failure(messages.Failure(b"", reason))
+        self.handle_failure(messages.Failure(messages.ALL_ATTEMPTS, reason))
 
     def handle_done(self, link: SiloLink, message: messages.Done) -> None:
         for attempt in self.find_attempts(message.attempt_id):
@@ -205,4 +205,6 @@ class Pipeline:
     def handle_disconnection(self, link: SiloLink) -> None:
         for attempt in self.attempts:
             if attempt.plan and link in attempt.plan.links and not attempt.is_plan_final:
-                attempt.fail(messages.Failure(b"", f"{link.name} is disconnected"))
+                attempt.fail(
+                    messages.Failure(messages.ALL_ATTEMPTS, f"{link.name} is disconnected")
+                )

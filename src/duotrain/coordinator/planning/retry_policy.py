@@ -1,7 +1,8 @@
 """Decides when the orchestrator retries a failed attempt, and when it stops retrying."""
 
 from duotrain.errors import DuotrainError
-from duotrain.protocol.failures import TRANSIENT_PREFIX, UNEXPECTED_PREFIX, RunHalted
+from duotrain.protocol.failures import RunHalted
+from duotrain.protocol.messages import FailureKind
 
 MAX_RETRY_DELAY_SECONDS = 0.5
 MAX_UNEXPECTED_RETRY_COUNT = 12
@@ -18,10 +19,10 @@ class RetryPolicy:
     def record_commit(self) -> None:
         self._failure_count = self._unexpected_count = self._transient_count = 0
 
-    def record_failure(self, reason: str) -> float:
+    def record_failure(self, kind: FailureKind, reason: str) -> float:
         """Return the seconds to wait before the retry, or raise if a limit is exceeded."""
-        self._unexpected_count += reason.startswith(UNEXPECTED_PREFIX)
-        self._transient_count += reason.startswith(TRANSIENT_PREFIX)
+        self._unexpected_count += kind is FailureKind.UNEXPECTED
+        self._transient_count += kind is FailureKind.TRANSIENT
         if self._unexpected_count > MAX_UNEXPECTED_RETRY_COUNT:
             raise RunHalted(f"every attempt fails: {reason}; report this as a bug")
         if self._transient_count > MAX_TRANSIENT_RETRY_COUNT:

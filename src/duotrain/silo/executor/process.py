@@ -17,7 +17,7 @@ from duotrain.errors import DuotrainError, HaltError
 from duotrain.net.identities.identity import load_identity
 from duotrain.nn.pytorch.inspection import load_cache
 from duotrain.protocol.failures import describe_failure
-from duotrain.protocol.messages import Failure, Ping, Pong
+from duotrain.protocol.messages import ALL_ATTEMPTS, Failure, Ping, Pong
 from duotrain.ring.allocator import tune_allocator
 from duotrain.runtime.links import open_endpoint
 from duotrain.runtime.options import NodeOptions
@@ -122,7 +122,7 @@ class ExecutorProcess:
                     f"a child process failed {MAX_CRASH_COUNT} times in a row; fix the cause that "
                     "it printed above, then restart this silo"
                 )
-            self._send_event(Failure(b"", "a silo's child process ended"))
+            self._send_event(Failure(ALL_ATTEMPTS, "a silo's child process ended"))
             await asyncio.sleep(RESTART_DELAY_SECONDS)
 
     async def _run_child(self) -> int:

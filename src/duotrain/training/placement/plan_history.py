@@ -37,8 +37,6 @@ MAX_DEFERRED_PLAN_COUNT = 2
 MIN_TOP_UP_SILO_COUNT = 8
 WITNESS_COUNT, WITNESS_QUORUM = 5, 3
 MAX_PADDING_SILO_COUNT = 4
-PLAN_REFUSAL = "the step's earlier attempts rule out this deferred plan"
-"""Not final: an orchestrator that has restarted does not know those attempts."""
 
 
 class _Entry(msgspec.Struct, frozen=True, array_like=True):
