@@ -113,6 +113,7 @@ time, and [docs/](../docs) describes the product. [bugs/](bugs) has one entry pe
 
 - [The package layout](layout.md)
 - [One owner for each kind of state](state-owners.md)
+- [One state file class, named rules and failure kinds](state-files-and-types.md)
 - [Coordinators, workers and lanes](process-layout.md)
 - [Transport](transport.md)
 - [The standard `ssl` module](standard-ssl.md): measured, and not adopted
