@@ -176,4 +176,4 @@ Reading the code found three faults, and the kills a fourth. All are fixed.
 - A killed worker left a traceback of 50 lines, although the pass was repeated and succeeded.
 
 One run of `tests/unit/data` stalled under heavy load, without a stack trace, and 20 repeats of the likely tests did not. The suspect is a reader that an error left suspended, whose threads the garbage collector
-then joins, perhaps in a forked process. The passes now close their readers, and a forked process finalizes no inherited object. That cause is not confirmed.
+then joins, perhaps in a forked process. The passes now close their readers, and a forked process finalizes no inherited object. [upgrade-check.md](upgrade-check.md#the-stall-of-the-data-tests) later reproduced that deadlock.
