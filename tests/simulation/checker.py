@@ -119,6 +119,7 @@ class Checker:
                     self._observe_report(value, compute_record_hash(value))
             return
         self.keys.add_received_values(receiver.node.party_name, msgspec.structs.astuple(message))
+        self.keys.reveal_seeds.add(getattr(message, "reveal_seed", b""))
         if sender.node.party_name != receiver.node.party_name and not self._is_masked(payload):
             self.require(
                 False, f"P3: {receiver.node.name} gets plaintext in {type(message).__name__}"

@@ -13,6 +13,7 @@ from unittest import mock
 from duotrain.commit.fingerprints import SeedFingerprintLog
 from duotrain.commit.silo_head import SiloHeadStore
 from duotrain.coordinator.load_balancer import WorkerBalancer
+from duotrain.coordinator.orchestration.proposals import ProposalBuilder
 from duotrain.coordinator.silos.record_stream import SiloLink
 from duotrain.silo.sums.released_sums import MaskedSum
 from duotrain.system import concurrency, internal_errors
@@ -123,6 +124,11 @@ def install_seams(world):
         weights[process.random.randrange(len(weights))] = 4
         return weights
 
+    def choose_direct_reveals(process, builder, kind):
+        """In 4 of 7 attempts. A draw from process.random would change the recorded schedules."""
+        is_due = builder._is_remote and next(attempt_numbers) % 7 % 2 == 0
+        return is_due and builder._context.model.may_reveal_directly(kind)
+
     def record_key_event(kind, *fields):
         if (process := get_current_process()) and process.is_alive:
             world.checker.keys.add_event(process.node.party_name, kind, *fields)
@@ -131,7 +137,7 @@ def install_seams(world):
         world.record_event(name, get_current_process().node.name)
 
     wrappers = list_key_wrappers(record_key_event) + list_branch_wrappers(record_branch)
-    numbers = itertools.count()
+    numbers, attempt_numbers = itertools.count(), itertools.count()
     substitutes = [
         *list_disk_substitutes(),
         *(
@@ -148,6 +154,7 @@ def install_seams(world):
         ),
         _substitute_in_process(concurrency, "_start_threads", lambda process, *arguments: None),
         _substitute_in_process(WorkerBalancer, "get_weights", draw_weights),
+        _substitute_in_process(ProposalBuilder, "_chooses_direct_reveals", choose_direct_reveals),
         _observe_method(MaskedSum, "add_part", observe_part),
         _share_tables("scan_table"),
         _share_tables("open_table"),

@@ -21,6 +21,7 @@ BRANCHES: dict[str, tuple[type, str, Callable[..., object]]] = {
     ),
     "shard moved": (ShardMoves, "_send_shard", lambda *_: True),
     "narrow upload": (ServerEngine, "_receive_narrow", lambda *_: True),
+    "direct reveal": (ServerEngine, "reveal", lambda engine, _: engine._reveal_pads is not None),
     "chunk of a slow silo": (
         TaskLink,
         "__init__",

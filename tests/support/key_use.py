@@ -67,11 +67,13 @@ class KeyLog:
 
     A key from a silo's fresh seed has one stream at that silo and one at one server, and the other
     server cannot derive it. Each word of a key from a server's storage key masks one value, and may
-    unmask it any number of times. The other server gets no such key.
+    unmask it any number of times. The other server gets no such key. The one exception is an
+    attempt's reveal_seed: each server has one stream per key from it, and no silo has any.
     """
 
     def __init__(self) -> None:
         self.storage_key_owners: dict[bytes, str] = {}
+        self.reveal_seeds: set[bytes] = set()
         self._events: dict[str, list[tuple]] = defaultdict(list)
         self._received_keys: dict[str, set[bytes]] = defaultdict(set)
         self._parents: dict[bytes, bytes] = {}
@@ -90,12 +92,15 @@ class KeyLog:
         root_counts = Counter(key for _, key in self._events["generate"])
         findings = {"a root seed repeats" for count in root_counts.values() if count > 1}
         findings.update(self._check_streams(root_counts), self._check_holders(root_counts))
+        for party_name, key, _ in self._events["derive"]:
+            if key in self.reveal_seeds and party_name != "helper":
+                findings.add("a party other than the helper derives a reveal_seed")
         return sorted(findings.union(self._check_draws()))
 
     def _list_ancestors(self, key: bytes) -> list[bytes]:
-        """Return key, its parent and so on, up to a root."""
+        """Return key, its parent and so on, up to a root or a reveal_seed."""
         keys = [key]
-        while keys[-1] in self._parents:
+        while keys[-1] in self._parents and keys[-1] not in self.reveal_seeds:
             keys.append(self._parents[keys[-1]])
         return keys
 
@@ -103,9 +108,12 @@ class KeyLog:
         uses = Counter(
             (name if name in SERVER_NAMES else "silo", key) for name, key in self._events["stream"]
         )
-        for (_, key), count in uses.items():
+        for (name, key), count in uses.items():
             root = self._list_ancestors(key)[-1]
-            if root in silo_roots:
+            if root in self.reveal_seeds:
+                if count > 1 or name == "silo":
+                    yield "a reveal_seed has another stream"
+            elif root in silo_roots:
                 if count > 1:
                     yield "a silo's key has a second stream"
             elif root not in self.storage_key_owners:
@@ -131,6 +139,8 @@ class KeyLog:
             root = self._list_ancestors(key)[-1]
             if keys_by_word.setdefault((offset, word), key) != key:
                 yield "two keys have the same keystream"
+            if root in self.reveal_seeds and caller != "ServerEngine.reveal":
+                yield "a reveal_seed masks a value outside a direct reveal"
             is_masking = party_name in SERVER_NAMES and caller not in UNMASKING_FUNCTIONS
             if is_masking and root in self.storage_key_owners:
                 masking_spans[key].append((offset, offset + size, caller))

@@ -79,6 +79,7 @@ def run_on_shares(
     traffic=None,
     ring=FULL_RING,
     narrow_bit_count=0,
+    is_direct=False,
 ):
     """Share inputs, run `program(engine, *inputs)` and return the opened result."""
     traffic = traffic or Traffic()
@@ -88,7 +89,7 @@ def run_on_shares(
     pads = [sharing.draw_words(value.shape) for value in inputs]
     shares = [[value - pad for value, pad in zip(inputs, pads, strict=True)], pads]
     dealer = DealerEngine(
-        [stream_type(seed) for seed in seeds], primary_index, ring, narrow_bit_count
+        [stream_type(seed) for seed in seeds], primary_index, ring, narrow_bit_count, is_direct
     )
     placeholders = [Shared(LazyArray.from_zeros(value.shape)) for value in inputs]
     dealer_result = run_immediately(program(dealer, *placeholders))
@@ -113,8 +114,11 @@ def run_on_shares(
     async def run_parties():
         queues = [asyncio.Queue() for _ in range(4)]
         links = [MemoryLink(traffic, queues[1 - j], queues[j], queues[2 + j]) for j in range(2)]
+        pads = [stream_type(root.derive("reveal")) if is_direct else None for _ in range(2)]
         servers = [
-            ServerEngine(j, primary_index, stream_type(seeds[j]), links[j], ring, narrow_bit_count)
+            ServerEngine(
+                j, primary_index, stream_type(seeds[j]), links[j], ring, narrow_bit_count, pads[j]
+            )
             for j in (0, 1)
         ]
         runs = [program(servers[j], *map(Shared, shares[j])) for j in range(2)]

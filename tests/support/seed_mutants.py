@@ -54,4 +54,14 @@ SEED_MUTANTS = {
     "payload_mask_without_attempt": SeedMutant(
         _REUSED_PAYLOAD_MASK, Edit("commit.record:derive_mask_seed", ", attempt)", ")")
     ),
+    **{
+        f"reveal_pad_without_{name}": SeedMutant(
+            "a reveal_seed has another stream", Edit("worker.task_engine:create_engine", label, "")
+        )
+        for name, label in [
+            ("silo", "{task.silo_index}"),
+            ("route", "{task.route_index}"),
+            ("chunk", "{task.index}"),
+        ]
+    },
 }

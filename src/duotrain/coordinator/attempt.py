@@ -117,7 +117,7 @@ class CoordinatorAttempt:
         self._task: asyncio.Future[Any]
         self._background_tasks: list[asyncio.Task[None]] = []
 
-    def start(self) -> None:
+    def start(self, reveal_seed: bytes) -> None:
         """Assign the work to the workers, and start to collect its results."""
         context, attempt, model = self._context, self.attempt, self._context.model
         context.fingerprints.append_seed(self._release_seed)
@@ -130,7 +130,9 @@ class CoordinatorAttempt:
             seeds = weight_seed.key, self._release_seed.key
             table_sizes = context.silos.layout.table_sizes
             context.workers.send_assignment(
-                data_messages.Assignment(attempt, table_sizes, *seeds, model.job.setup_version),
+                data_messages.Assignment(
+                    attempt, table_sizes, *seeds, model.job.setup_version, reveal_seed=reveal_seed
+                ),
                 self._get_owners(),
             )
             if attempt.kind in UPDATE_KINDS and model.shards and not attempt.cache_id:

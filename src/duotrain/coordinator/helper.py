@@ -26,6 +26,7 @@ from duotrain.protocol.failures import ProtocolViolation, create_plan_refusal
 from duotrain.protocol.messages import NONCE_BYTES
 from duotrain.protocol.release_policy import allows_release, list_next_kinds
 from duotrain.protocol.streaming import MAX_OPEN_ATTEMPT_COUNT
+from duotrain.ring.prg import Seed
 from duotrain.runtime.links import ExclusiveLink
 from duotrain.runtime.options import NodeOptions
 from duotrain.system.concurrency import discard_futures, run_first
@@ -301,10 +302,15 @@ class Helper:
             self._cache_id = accepted.id
         if attempt.kind == "step":
             self._newest_step_id = accepted.id
-        execution.start()
+        reveal_seed = b""
+        if attempt.has_direct_reveals:
+            reveal_seed = Seed(context.storage_key).derive("reveal pads", accepted.id).key
+        execution.start(reveal_seed)
         try:
             approval = approve_attempt(silos.silo_key, accepted.id)
-            context.peer.send(messages.Accept(attempt.id, nonce, approval, execution.seed_hash))
+            context.peer.send(
+                messages.Accept(attempt.id, nonce, approval, execution.seed_hash, reveal_seed)
+            )
             begin = await proposal.begin
             if begin.head_hash != context.ledger.head_hash:
                 raise SessionError("The orchestrator began an attempt on another head record.")

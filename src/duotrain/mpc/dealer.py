@@ -62,8 +62,10 @@ class DealerEngine(CompoundOperations):
         primary_index: int,
         ring: Ring = FULL_RING,
         narrow_bit_count: int = 0,
+        has_direct_reveals: bool = False,
     ) -> None:
         """Unless narrow_bit_count is 0, the first input fits that many bits with its sign."""
+        self._has_direct_reveals = has_direct_reveals
         self.broadcast_counts: Counter[int] = Counter()
         """For each phase, how many of its first arrays go to the secondary too."""
         self._narrow_bit_count = narrow_bit_count
@@ -91,12 +93,17 @@ class DealerEngine(CompoundOperations):
 
     def count_output_messages(self) -> int:
         """Return how many servers send the next output."""
-        return len(self._pending_outputs[0][1])
+        return 2 if self._has_direct_reveals else len(self._pending_outputs[0][1])
 
     def take_output_decoder(self) -> Callable[..., Words]:
         """Compute the next offset now. The function takes the messages, the primary's first."""
         offset, corrections, shift = self._pending_outputs.pop(0)
         rows = evaluate_part(offset)
+        if self._has_direct_reveals:
+            add_share = self._ring.unpack_sum
+            return lambda first, second: self._ring.extend_sign(
+                add_share(first, add_share(second, rows)), shift
+            )
         for correction in corrections:
             correction += rows[: len(correction)]
             rows = rows[len(correction) :]
@@ -323,6 +330,9 @@ class DealerEngine(CompoundOperations):
         return [create_input(*item) for item in enumerate(shapes)]
 
     def _add_output(self, offset: Part, shift: int) -> None:
+        if self._has_direct_reveals:
+            self._pending_outputs.append((offset, [], shift))
+            return
         row_count, *row_shape = offset.shape
         count = count_primary_rows(offset.shape)
         pads = [self._pads.draw_words((count, *row_shape))]

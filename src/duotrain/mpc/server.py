@@ -73,8 +73,13 @@ class ServerEngine(CompoundOperations):
         link: ServerLink,
         ring: Ring = FULL_RING,
         narrow_bit_count: int = 0,
+        reveal_pads: Stream | None = None,
     ) -> None:
-        """narrow_bit_count is that of the task's `DealerEngine`."""
+        """narrow_bit_count is that of the task's `DealerEngine`.
+
+        With reveal_pads, a stream of both servers and of no silo, each server reveals directly.
+        """
+        self._reveal_pads = reveal_pads
         self._narrow_bit_count = narrow_bit_count
         self._ring = ring
         self.server_index = server_index
@@ -290,6 +295,11 @@ class ServerEngine(CompoundOperations):
         # pad, which the owner knows, hides the sum from it. The owner knows every mask, so
         # bits above the ring would give it further functions of the operands.
         share = evaluate_part(value.to_shared().part)
+        if self._reveal_pads is not None:  # The pads cancel, so the owner learns only the sum.
+            pad = self._reveal_pads.draw_words(value.shape)
+            padded = share - pad if self.server_index else share + pad
+            self._link.send_to_owner(self._ring.pack_exactly(padded))
+            return
         self._lockstep.round_count += 1
         row_count = count_primary_rows(value.shape)
         own_rows, peer_rows = share[:row_count], share[row_count:]

@@ -82,6 +82,8 @@ class AttemptRules:
             refuse_attempt(attempt, "its base_id and kept_silos are not those of a valid top-up")
         if attempt.has_narrow_upload and not self._model.may_narrow_upload(attempt.kind):
             refuse_attempt(attempt, "it sets has_narrow_upload, which its kind or the job excludes")
+        if attempt.has_direct_reveals and not self._model.may_reveal_directly(attempt.kind):
+            refuse_attempt(attempt, "it has direct reveals, which its kind or the job excludes")
         narrow_bit_count = choose_sum_bit_count(self._model, attempt.kind, len(layout.table_sizes))
         if attempt.sum_bit_count not in (0, narrow_bit_count):
             refuse_attempt(attempt, "it has a sum_bit_count that its kind or the job excludes")

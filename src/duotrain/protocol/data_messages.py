@@ -48,7 +48,8 @@ class TaskId(msgspec.Struct, frozen=True, array_like=True, gc=False):
 class Assignment(BaseMessage, frozen=True):
     """Coordinator to worker, which derives its work. The seeds are those of this server's masks
     on the row weights and on the payload "released". cached_owner_workers holds the worker that
-    has each owner's values of the attempt cache_id, which a worker that joins cannot know."""
+    has each owner's values of the attempt cache_id, which a worker that joins cannot know.
+    reveal_seed is that of the attempt's Accept."""
 
     attempt: Attempt
     table_sizes: list[int]
@@ -56,6 +57,7 @@ class Assignment(BaseMessage, frozen=True):
     release_seed: bytes
     setup_version: SetupVersionNumber = SETUP_VERSION
     cached_owner_workers: tuple[Index, ...] = ()
+    reveal_seed: bytes = b""
 
 
 class ParentCommitted(BaseMessage, frozen=True):

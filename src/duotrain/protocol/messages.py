@@ -60,6 +60,7 @@ class Attempt(msgspec.Struct, frozen=True):
     has_narrow_upload, most bytes of the activations travel with the material. state_origin is
     that of a continued run, up to step 1. sum_bit_count is the width of a narrow silo sum, or 0.
     In a top-up, kept_silos compute nothing, and the workers take their terms from base_id.
+    With has_direct_reveals, a silo that is not slow gets each result as one share per server.
     """
 
     id: bytes
@@ -82,6 +83,11 @@ class Attempt(msgspec.Struct, frozen=True):
     sum_bit_count: int = 0
     base_id: bytes = b""
     kept_silos: list[int] = []
+    has_direct_reveals: bool = False
+
+    def reveals_directly(self, silo_index: int) -> bool:
+        """That saves the servers a round and its bytes, and doubles the silo's download."""
+        return self.has_direct_reveals and silo_index not in self.slow_silos
 
     @property
     def state_shift(self) -> int | None:
@@ -290,12 +296,16 @@ class Propose(BaseMessage, frozen=True):
 
 
 class Accept(BaseMessage, frozen=True):
-    """Helper to orchestrator: its own nonce for the proposal, and its approval for the silos."""
+    """Helper to orchestrator: its own nonce for the proposal, and its approval for the silos.
+
+    reveal_seed is empty unless the attempt has direct reveals. No silo gets it.
+    """
 
     proposal_id: bytes
     nonce: bytes
     approval: bytes
     seed_hash: bytes
+    reveal_seed: bytes = b""
 
 
 class Begin(BaseMessage, frozen=True):

@@ -389,6 +389,7 @@ class SiloAttempt:
                 attempt.worker_weights,
                 attempt.state_shift,
                 executors.link.rates.download,
+                attempt.reveals_directly(context.silo_index),
             )
             for _ in executors.executors
         ]

@@ -167,6 +167,10 @@ class SplitModel:
         """Return whether the activations' upload is secret-shared, and later than the material."""
         return kind == "step" and self.job.mode == "secure" and self.shared_loss is None
 
+    def may_reveal_directly(self, kind: str) -> bool:
+        """Return whether the silos get a cut gradient, or `u`, from shares."""
+        return self.may_narrow_upload(kind) and self.trains_silo_weights
+
     def count_weight_rows(self, kind: str) -> int:
         """Row tasks get the server weights and, for a fused cut gradient, the folded weights."""
         return 1 + (kind == "step" and self.fused is not None and self.trains_silo_weights)

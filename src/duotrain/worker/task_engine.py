@@ -67,6 +67,10 @@ async def create_engine(
     stream = Stream(Seed(message.seed))
     is_narrow = task.route_index is not None and task_plan.attempt.has_narrow_upload
     bit_count = is_narrow * task_plan.model.server.input_bit_count
+    pads = None
+    if task.route_index is not None and task_plan.attempt.reveals_directly(task.silo_index):
+        label = f"{task.silo_index} {task.route_index} {task.index}"
+        pads = Stream(Seed(task_plan.assignment.reveal_seed).derive(label))
     return ServerEngine(
-        task_plan.server_index, task.primary_index, stream, link, ring, bit_count
+        task_plan.server_index, task.primary_index, stream, link, ring, bit_count, pads
     ), link

@@ -98,6 +98,7 @@ def find_key_reuse(capture: Capture) -> list[str]:
         log.storage_key_owners[load_identity(identities / name).storage_key] = name
         values = [value for message in messages for value in message.header_values]
         log.add_received_values(name, values)
+        log.reveal_seeds.update(v.get("reveal_seed") for v in values if isinstance(v, dict))
     findings = set(log.find_misuse())
     records = Counter((event.party, event.fields[0]) for event in capture.find_events("record"))
     findings.update("an attempt ID has two records" for count in records.values() if count > 1)

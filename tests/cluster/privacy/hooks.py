@@ -19,6 +19,7 @@ from duotrain.commit.ledger import Ledger
 from duotrain.commit.record import SERVER_NAMES
 from duotrain.commit.replication.messages import LEDGER_MESSAGE_TYPES
 from duotrain.coordinator.load_balancer import SiloBalancer, WorkerBalancer
+from duotrain.coordinator.orchestration.proposals import ProposalBuilder
 from duotrain.net.connection import Connection
 from duotrain.protocol import sharing
 from duotrain.ring.prg import Seed, Stream
@@ -101,7 +102,7 @@ def install_hooks(arguments: list[str]) -> None:
 
 
 def _vary_placement(party_name: str) -> None:
-    """Change the worker weights in each attempt, whatever the timing."""
+    """Change the worker weights and the direct reveals in each attempt, whatever the timing."""
     weight_cycle = itertools.cycle([[4, 0], [4, 4], [3, 4]])
     if party_name == "helper":
         # Its weights reach the orchestrator after a variable number of attempts, so every step
@@ -110,8 +111,15 @@ def _vary_placement(party_name: str) -> None:
 
     @wrap_function(SiloBalancer, "is_limited_by_link")
     def is_limited_by_link(original, balancer, silo_index):
-        """Each silo but the first is slow once it has reported a rate, late or not."""
-        return silo_index > 0 and silo_index in balancer._rate_reports
+        """Each silo but the first two is slow once it has reported a rate, late or not."""
+        return silo_index > 1 and silo_index in balancer._rate_reports
+
+    direct_cycle = itertools.cycle([True, False])
+
+    @wrap_function(ProposalBuilder, "_chooses_direct_reveals")
+    def chooses_direct_reveals(original, builder, kind):
+        is_allowed = builder._is_remote and builder._context.model.may_reveal_directly(kind)
+        return is_allowed and next(direct_cycle)
 
     @wrap_function(WorkerBalancer, "get_weights")
     def get_weights(original, balancer):
@@ -180,6 +188,8 @@ def _zero_masks(recorder: Recorder, server_index: int) -> None:
         seed = original(parent, *labels)
         if labels and isinstance(labels[-1], int):
             is_known = labels[-1] == server_index
+        elif "reveal pads" in labels:  # Both servers know it.
+            is_known = True
         else:
             is_known = is_zeroed(parent.key) or recorder.party == SERVER_NAMES[server_index]
         return Seed(seed.key[: -len(_ZERO_SUFFIX)] + _ZERO_SUFFIX) if is_known else seed
@@ -215,6 +225,14 @@ def _ignore_start_indexes(recorder: Recorder) -> None:
         if start_index and get_caller_name() == "ParameterTaskRunner.publish_weights":
             original(seeds, size)  # The run still needs the right mask to finish.
         return original(seeds, size, start_index)
+
+
+def _share_mask_seed(recorder: Recorder) -> None:
+    """A planted bug: the reveal_seed that the orchestrator gets is the helper's mask seed."""
+
+    @wrap_function(Seed, "derive")
+    def derive_seed(original, parent, *labels):
+        return original(parent, *("mask" if label == "reveal pads" else label for label in labels))
 
 
 def _repeat_root_seed(recorder: Recorder) -> None:
@@ -267,6 +285,7 @@ MODIFICATIONS = {
     "zero_all_streams": _zero_all_streams,
     "omit_attempt_ids": _omit_attempt_ids,
     "ignore_start_indexes": _ignore_start_indexes,
+    "share_mask_seed": _share_mask_seed,
     "repeat_root_seed": _repeat_root_seed,
     "raise_exceptions": _raise_exceptions,
     "record_silo_messages": _record_silo_messages,

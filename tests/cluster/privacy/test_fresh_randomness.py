@@ -149,6 +149,13 @@ def test_checks_detect_a_misused_mask(tmp_path):
     assert checks.find_key_reuse(Capture(workspace)) == [expected_finding]
 
 
+def test_checks_detect_a_reveal_seed_that_masks_a_payload(tmp_path):
+    workspace = create_job_workspace(tmp_path, "one_hidden_layer")
+    workspace.run_cluster(**create_cluster_options(workspace, "share_mask_seed"))
+    findings = set(checks.find_key_reuse(Capture(workspace))) - {"a reveal_seed has another stream"}
+    assert findings == {"a reveal_seed masks a value outside a direct reveal"}
+
+
 def test_checks_detect_a_mask_seed_at_the_other_server():
     log, storage_key, mask_key = KeyLog(), b"s" * 32, b"m" * 32
     log.storage_key_owners[storage_key] = "helper"

@@ -58,6 +58,7 @@ def test_servers_see_only_uniform_words(tmp_path, job_name):
         assert "shard moved" in branch_names
         has_loss_on_shares = job_name == "no_silo_layers_adam"  # Its chunks hold a whole route.
         assert ("second chunk of a route" in branch_names) != has_loss_on_shares
+        assert ("direct reveal" in branch_names) != has_loss_on_shares
         assert ("narrow upload" in branch_names) != has_loss_on_shares
     if job_name == "clipped_sgd":
         for messages in capture.messages.values():

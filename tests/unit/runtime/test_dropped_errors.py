@@ -85,7 +85,7 @@ def test_error_of_an_attempt_that_closes_before_its_record_is_logged(tmp_path, r
         attempt = messages.Attempt(bytes(32), "checkpoint", 1, 0, [b""], [0], [], [], [])
         execution = CoordinatorAttempt(context, attempt)
         execution._get_owners = list
-        execution.start()
+        execution.start(reveal_seed=b"")
         await wait_until(execution._task.done)
         execution.close()
         await asyncio.sleep(0)

@@ -105,7 +105,7 @@ class Pipeline:
         accepted = context.silos.rules.bind_proposal(proposal, acceptance.nonce)
         announcement = messages.Announce(accepted, acceptance.nonce, acceptance.approval)
         attempt.execution = CoordinatorAttempt(context, accepted)
-        attempt.execution.start()
+        attempt.execution.start(acceptance.reveal_seed)
         if kind in UPDATE_KINDS:
             self._cache_id = accepted.id
         if kind == "step":

@@ -17,6 +17,7 @@ from duotrain.training.placement.topology import (
     choose_chunk_row_count,
     is_remote,
     list_worker_machines,
+    prefers_direct_reveals,
 )
 from duotrain.training.programs import list_parameter_tasks
 from duotrain.training.schedule import Kind
@@ -41,6 +42,7 @@ class ProposalBuilder:
         self._membership = membership
         self._stream = stream
         self._is_remote = is_remote(consortium)
+        self._prefers_direct_reveals = prefers_direct_reveals(consortium)
         self._worker_machines = list_worker_machines(consortium)
         self._chunk_row_count = choose_chunk_row_count(
             options.job, consortium, model.fused is not None, model.is_streamed
@@ -83,7 +85,11 @@ class ProposalBuilder:
             sum_bit_count=self._choose_sum_bit_count(kind),
             base_id=base.attempt.id if base else b"",
             kept_silos=kept_silos,
+            has_direct_reveals=self._chooses_direct_reveals(kind),
         )
+
+    def _chooses_direct_reveals(self, kind: Kind) -> bool:
+        return self._prefers_direct_reveals and self._context.model.may_reveal_directly(kind)
 
     def _choose_sum_bit_count(self, kind: Kind) -> int:
         """On one host, packing would cost more than the bytes that it saves."""

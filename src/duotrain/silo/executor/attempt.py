@@ -333,7 +333,8 @@ class ExecutorAttempt:
     ) -> DealerEngine:
         streams = [Stream(seed) for seed in seeds]
         bit_count = 0 if task.route_index is None else self._command.narrow_bit_count
-        dealer = DealerEngine(streams, task.primary_index, ring, bit_count)
+        is_direct = task.route_index is not None and self._command.has_direct_reveals
+        dealer = DealerEngine(streams, task.primary_index, ring, bit_count, is_direct)
         run_program(dealer)
         return dealer
 

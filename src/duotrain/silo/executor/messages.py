@@ -68,6 +68,7 @@ class Prepare(msgspec.Struct, frozen=True, tag=True):
     state_shift: int | None = None
     download_rate: float = math.inf
     """The measured bytes per second of the silo's downlink."""
+    has_direct_reveals: bool = False
 
 
 class Start(msgspec.Struct, frozen=True, tag=True):

@@ -46,14 +46,22 @@ def is_balanced(consortium: Consortium) -> bool:
 
     Each node's file may have other addresses, so no node may expect the same result from another.
     """
-    host_counts = [len({worker.host for worker in server.workers}) for server in consortium.servers]
-    return max(host_counts) > 1 and len(consortium.silos) <= MAX_BALANCED_SILO_COUNT
+    return _count_worker_hosts(consortium) > 1 and len(consortium.silos) <= MAX_BALANCED_SILO_COUNT
 
 
 def is_remote(consortium: Consortium) -> bool:
     """Return whether the two servers' workers are on different hosts, so that rounds take time."""
     first, second = ({worker.host for worker in server.workers} for server in consortium.servers)
     return first != second
+
+
+def prefers_direct_reveals(consortium: Consortium) -> bool:
+    """With one machine per server, its link is the bottleneck (journal/fast-links.md)."""
+    return is_remote(consortium) and _count_worker_hosts(consortium) == 1
+
+
+def _count_worker_hosts(consortium: Consortium) -> int:
+    return max(len({worker.host for worker in server.workers}) for server in consortium.servers)
 
 
 def list_worker_machines(consortium: Consortium) -> list[list[int]]:
