@@ -12,9 +12,6 @@ If the random words reached the step's own check, the run halted without that co
 Their uploads ran inside `run_first`, which passes a cancellation on only some event loop iterations later. So each sent `Prepare` and `Start` after its `Close`.
 Nothing closed those attempts in the executor, and they added their offsets to the shared term memory after the next session's first step had zeroed it.
 
-**Fix.** `StreamedAttempt.close` cancels the upload itself.
-
-**Not done.** `run_first` could cancel its children at once, as `asyncio.gather` does. That would also have prevented a [cancelled attempt's final plan](../top-ups.md#what-went-wrong).
-It changes the order of `finally` blocks in every node, so it needs a full round of fault tests.
+**Fix.** At first, `StreamedAttempt.close` cancelled the upload itself. Now [a cancellation reaches every descendant at once](../release-reading.md#cancellation).
 
 **Test.** `tests/simulation/test_streaming.py::test_closed_attempt_starts_no_executor_that_would_corrupt_a_later_term`. Both of its cases halted before the fix.

@@ -15,10 +15,12 @@ from duotrain.coordinator.planning.progress_watchdog import MIN_ATTEMPT_TIMEOUT_
 from duotrain.coordinator.range_checks import RangeChecks
 from duotrain.errors import RangeError
 from duotrain.protocol import release_policy
+from duotrain.protocol.messages import ModelExport
 from duotrain.runtime.options import NodeOptions
 from duotrain.silo.attempt import SiloAttempt
 from duotrain.silo.delivery_reader import RecordDeliveryReader
 from duotrain.silo.executor.attempt import ExecutorAttempt
+from duotrain.silo.state_files.release_store import ReleaseStore
 from duotrain.silo.streamed_attempt import StreamedAttempt
 from duotrain.silo.sums.term_sharing import TermSharing
 from duotrain.training import passes, row_memory
@@ -28,6 +30,7 @@ from simulation import world
 from simulation.scenario import SERVER_NAMES, SILO_NAMES
 from simulation.schedule import run_schedule
 from simulation.scripted import ViolationError, start_run
+from simulation.test_failover import remove_delay_outliers  # noqa: F401
 
 POLICIES = ["wait", "defer"]
 PAUSE_SECONDS = 2.0
@@ -51,6 +54,7 @@ def measure_longest_gap(run, seconds):
     return max(end - start for start, end in itertools.pairwise(times))
 
 
+@pytest.mark.usefixtures("remove_delay_outliers")
 @pytest.mark.parametrize("policy", POLICIES)
 def test_paused_bank_without_a_replica_delays_no_commit(monkeypatch, policy):
     """The pause spans several checkpoints, which prune the records that the bank has missed."""
@@ -62,6 +66,32 @@ def test_paused_bank_without_a_replica_delays_no_commit(monkeypatch, policy):
             run.nodes[f"{name}.0"].process.pause(PAUSE_SECONDS)
             assert measure_longest_gap(run, 2 * PAUSE_SECONDS) < 1.5 * usual_seconds < 0.6
         assert run.list_aborts() == []
+
+
+@pytest.mark.parametrize("has_consent", [False, True])
+def test_validation_that_a_rewind_lost_stops_the_uploads_ahead_only_without_consent(
+    monkeypatch, has_consent
+):
+    """No step of the new chain discards that validation."""
+    start, leads = ExecutorAttempt.start, []
+
+    def record_lead(attempt):
+        leads.append(attempt.step - run.step)
+        start(attempt)
+
+    def create_options(*arguments, **options):
+        return NodeOptions(*arguments, **options | {"allows_gradient_sharing": has_consent})
+
+    monkeypatch.setattr(world, "NodeOptions", create_options)
+    monkeypatch.setattr(release_policy, "MIN_PRIVATE_STEP_COUNT", 0)
+    monkeypatch.setattr(release_policy, "MIN_PRIVATE_ROW_COUNT", 0)
+    monkeypatch.setattr(SiloAttempt, "_check_release", lambda attempt: None)
+    with start_run(model="private") as run:
+        run.advance_by(2)
+        monkeypatch.setattr(ReleaseStore, "release", ModelExport(1, 2, b"lost", b"lost"))
+        monkeypatch.setattr(ExecutorAttempt, "start", record_lead)
+        run.advance_by(8)
+    assert (max(leads) > 1) == has_consent
 
 
 @pytest.mark.parametrize("is_wide", [False, True])

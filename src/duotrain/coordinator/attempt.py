@@ -85,7 +85,7 @@ class ServerContext(NamedTuple):
         cause: messages.WaitCause = "",
         detail: str = "",
     ) -> None:
-        """A session's tasks outlive it by some event loop iterations, and must not report then."""
+        """A session ends some event loop iterations after its connection, and is silent then."""
         if not self.peer.is_closed:
             self.workers.wait_cause = cause
             detail = detail or DETAILS_BY_CAUSE[cause]

@@ -258,7 +258,7 @@ class Orchestrator:
 
     async def _compute_record(self, attempt: OpenAttempt) -> tuple[CoordinatorAttempt, Record]:
         context = self._context
-        execution = await attempt.opening
+        execution = await asyncio.shield(attempt.opening)  # Only `drop_attempts` may cancel it.
         attempt.begin_time = asyncio.get_running_loop().time()
         context.peer.send(
             messages.Begin(execution.attempt.id, context.ledger.head_hash, execution.seed_hash)
@@ -281,10 +281,14 @@ class Orchestrator:
             results = await run_all([execution.compute_record(seed_hash), wait_for_silos()])
             return cast("Record", results[0])
 
-        remedy = self._stragglers.wait_for_retry_reason(
-            attempt.kind, attempt.position, cast("Plan", attempt.plan), attempt.unfinished_links
-        )
-        outcome = await run_first(compute_record(), remedy)
+        async def wait_for_retry_reason() -> str:
+            reason = await self._stragglers.wait_for_retry_reason(
+                attempt.kind, attempt.position, cast("Plan", attempt.plan), attempt.unfinished_links
+            )
+            attempt.is_late = True
+            return reason
+
+        outcome = await run_first(compute_record(), wait_for_retry_reason())
         if isinstance(outcome, str):
             self._pipeline.retain_attempt(attempt, execution)
             raise AttemptFailedError(outcome)
@@ -293,8 +297,7 @@ class Orchestrator:
     async def _finalize_plan(self, attempt: OpenAttempt, execution: CoordinatorAttempt) -> None:
         """Wait until no silo's pause can delay the commit."""
         await execution.has_results.wait()
-        # The cancellation arrives some iterations after a failure or a drop.
-        if attempt in self._pipeline.attempts and not attempt.failure.done():
+        if not (attempt.is_late or attempt.failure.done()):  # Either cancels this task next.
             attempt.is_plan_final = True
             self._context.peer.send(messages.FinalizePlan(execution.attempt.id))
             write = execution.finalize_plan()

@@ -148,5 +148,6 @@ class ExclusiveLink:
         deadline = asyncio.get_running_loop().time() + timeout_seconds
         while asyncio.get_running_loop().time() < deadline and not self.connection.is_closed:
             with contextlib.suppress(TimeoutError):
-                return await asyncio.wait_for(self._has_answered.wait(), 0.02)
+                async with asyncio.timeout(0.02):  # wait_for can swallow a cancellation.
+                    return await self._has_answered.wait()
         return False

@@ -31,25 +31,17 @@ class StreamedAttempt(SiloAttempt):
             (other.attempt for other in earlier[-1:] if other.attempt.index == attempt.index - 1),
             None,
         )
-        self._upload: asyncio.Task[None] | None = None
         self._upload_end = asyncio.Event()
         self._earlier_upload_ends = [
             other._upload_end for other in earlier if isinstance(other, StreamedAttempt)
         ]
 
     def close(self) -> None:
-        """A cancellation of `run` reaches the upload only some event loop iterations later.
-
-        Meanwhile, it could start an executor's attempt, which would add to a later attempt's terms.
-        """
         super().close()
-        if self._upload is not None:
-            self._upload.cancel()
         self._upload_end.set()
 
     async def run(self, orchestrator: Connection) -> None:
-        self._upload = asyncio.create_task(super().run(orchestrator))
-        await run_first(self._upload, self._raise_range_error())
+        await run_first(super().run(orchestrator), self._raise_range_error())
 
     async def _raise_range_error(self) -> NoReturn:
         """A failed check is final and forbids every retry, so all earlier records commit first.
@@ -69,8 +61,9 @@ class StreamedAttempt(SiloAttempt):
         """Only the helper can check an uncommitted parent that omits this silo."""
         context = self._context
         release = context.follower.releases.release
-        if release and release.is_validation and release.step < self.attempt.step:
-            return False  # A step that has yet to be applied may discard it.
+        may_refuse = release and release.is_validation and release.step < self.attempt.step
+        if may_refuse and not context.options.allows_gradient_sharing:
+            return False  # A step that has yet to be applied may discard that validation.
         head = get_chain_head(context.follower.record)
         if not may_precede_parent(context.model.job, head, self.attempt):
             return False

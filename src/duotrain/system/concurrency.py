@@ -1,4 +1,8 @@
-"""Structured concurrency that raises the first error itself, not an exception group."""
+"""Structured concurrency that raises the first error itself, not an exception group.
+
+`run_all` and `run_first` end only after their children. Once a task is cancelled, its descendants
+in these two run nothing but their cleanup. `asyncio.wait` and `gather` lack one of these each.
+"""
 
 import asyncio
 import concurrent.futures
@@ -14,23 +18,76 @@ from duotrain.system.internal_errors import log_internal_error
 Result = TypeVar("Result")
 
 
+class _Scope(asyncio.Future[asyncio.Future[Any] | None]):
+    """What the parent of `children` awaits. The result is the child that ended the scope early.
+
+    Task.cancel calls `cancel` of the future that its task awaits, so one call reaches every
+    descendant. Children are cancelled first, so their cleanup precedes the parent's.
+    """
+
+    def __init__(self, awaitables: Iterable[Awaitable[Any]], ends_at_result: bool) -> None:
+        super().__init__()
+        self.children = [asyncio.ensure_future(awaitable) for awaitable in awaitables]
+        self._ends_at_result = ends_at_result
+        self._running_count = len(self.children)
+        for child in self.children:
+            child.add_done_callback(self._handle_child_end)
+        if not self.children:
+            self.set_result(None)
+
+    def cancel(self, msg: Any = None) -> bool:
+        if not self.done():
+            self._cancel_children()
+        return super().cancel(msg)
+
+    async def join_children(self) -> Any:
+        """Return the result of the child that ended the scope, or raise its error."""
+        cancellation = None
+        try:
+            while not (self.done() and all(child.done() for child in self.children)):
+                try:
+                    await (asyncio.wait(self.children) if self.done() else self)
+                except asyncio.CancelledError as error:
+                    cancellation = error
+            if cancellation is not None:
+                raise cancellation
+            return None if (child := self.result()) is None else child.result()
+        finally:
+            cancellation = None  # Its traceback refers to this frame.
+            discard_futures(self.children)
+
+    def _handle_child_end(self, child: asyncio.Future[Any]) -> None:
+        self._running_count -= 1
+        if self.done():
+            return
+        if self._ends_at_result:
+            child = next(other for other in self.children if other.done())
+        elif not child.cancelled() and child.exception() is None:
+            if not self._running_count:
+                self.set_result(None)
+            return
+        self._cancel_children()
+        self.set_result(child)
+
+    def _cancel_children(self) -> None:
+        for child in self.children:
+            if not child.done():
+                child.cancel()
+
+
 async def run_all(awaitables: Iterable[Awaitable[Result]]) -> list[Result]:
     """Return every result in order. An error or a cancellation cancels the others."""
-    futures = [asyncio.ensure_future(awaitable) for awaitable in awaitables]
-    try:
-        return await asyncio.gather(*futures)
-    finally:
-        discard_futures(futures)
+    scope = _Scope(awaitables, ends_at_result=False)
+    await scope.join_children()
+    return [child.result() for child in scope.children]
 
 
 async def run_first(*awaitables: Awaitable[Any]) -> Any:
-    """Return the first result or raise the first error, and cancel the others."""
-    futures = [asyncio.ensure_future(awaitable) for awaitable in awaitables]
-    try:
-        await asyncio.wait(futures, return_when=asyncio.FIRST_COMPLETED)
-        return next(future for future in futures if future.done()).result()
-    finally:
-        discard_futures(futures)
+    """Return the first result or raise the first error, and cancel the others.
+
+    If several end together, the earliest argument counts.
+    """
+    return await _Scope(awaitables, ends_at_result=True).join_children()
 
 
 async def run_window(run_index: Callable[[int], Awaitable[None]], count: int, size: int) -> None:

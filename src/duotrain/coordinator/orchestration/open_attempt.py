@@ -29,7 +29,7 @@ class OpenAttempt:
         self.state_digests: set[bytes] = set()
         self.progress_counts: dict[SiloLink, int] = {}
         self.failed_link: SiloLink | None = None
-        self.is_committing = self.is_plan_final = False
+        self.is_committing = self.is_plan_final = self.is_late = False
         self.retained_links: set[SiloLink] = set()
         self.base: TopUpBase | None = None
         self.last_done_time = 0.0
