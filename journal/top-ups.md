@@ -124,7 +124,7 @@ gives a second sum in every release. Letting banks refuse another plan is weaker
 | The stored `defer` runs of the three releases | 3 | They resume and verify |
 | The seven mutants | 7 | Each fails for its own cause. Without the kept server gradients, the shares are uniform, so a range check fails |
 
-`sparse = true` is refused under `defer`. Two cases were found by reading only, and remain:
+`sparse = true` is refused under `defer`. Two cases were found by reading only, and [fixed later](release-reading.md):
 
 - The helper refuses a deferred final plan while it has lost its plans and three of the five largest banks have reported empty disks. A restart of either coordinator should end that, because the banks then report again.
 - A bank that has sent `Done` can be found late a few iterations of the event loop before the plan becomes final. The step then waits for that bank's pause.

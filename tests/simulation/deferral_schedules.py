@@ -1,5 +1,9 @@
 """Scripted schedules for the final plans and the top-ups of `defer`."""
 
+import asyncio
+from unittest import mock
+
+from duotrain.coordinator.attempt import CoordinatorAttempt
 from simulation.disk_image import DiskImage
 from simulation.scenario import SERVER_NAMES, TOP_UP_FIELDS
 from simulation.scripted import start_run
@@ -19,6 +23,11 @@ def pause_at_point(run, node_name, point):
 
     run.world.on_point = pause_node
     run.wait_until(lambda: run.world.on_point is not pause_node)
+
+
+def hold_commits():
+    """An attempt that reaches its commit inside this context waits there until it is dropped."""
+    return mock.patch.object(CoordinatorAttempt, "commit_record", lambda *_: asyncio.Event().wait())
 
 
 def withhold_done():

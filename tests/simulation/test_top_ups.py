@@ -1,5 +1,6 @@
 """Under `defer`, a retry keeps the finished silos' terms, and silos unmask only final sums."""
 
+import asyncio
 import math
 
 import msgspec
@@ -7,11 +8,13 @@ import pytest
 
 from duotrain.commit.record import HASH_SIZE_BYTES
 from duotrain.coordinator.orchestrator import Orchestrator
+from duotrain.coordinator.planning.planner import StragglerPolicy
 from duotrain.protocol import top_ups
 from duotrain.protocol.data_messages import Contribution
 from duotrain.protocol.messages import Failure
 from duotrain.training.placement.plan_history import PLANS_FILE_NAME, WITNESS_COUNT
 from simulation import deferral_schedules as schedules
+from simulation.disk_image import DiskImage
 from simulation.network import SimulatedConnection
 from simulation.scenario import SERVER_NAMES, TOP_UP_FIELDS
 from simulation.schedule import run_schedule
@@ -124,3 +127,50 @@ def test_plan_of_a_failed_attempt_does_not_become_final(monkeypatch):
     with start_run(straggler_policy="defer") as run:
         run.advance_by(8)
         assert run.list_aborts()
+
+
+def test_plan_of_a_late_attempt_does_not_become_final(monkeypatch):
+    """A bank counts as late in the event loop iteration in which the last result arrives."""
+    finalize_plan, wait_for_retry_reason = (
+        Orchestrator._finalize_plan,
+        StragglerPolicy.wait_for_retry_reason,
+    )
+    has_results = asyncio.Event()
+
+    async def report_late_bank(policy, kind, position, *arguments):
+        if position.step != 4 or has_results.is_set():
+            return await wait_for_retry_reason(policy, kind, position, *arguments)
+        await has_results.wait()
+        run.world.scheduler.call_later(0, run.stop_node, "bank-001.0")
+        return "late: bank-001"
+
+    async def finalize_after_report(orchestrator, attempt, execution):
+        await execution.has_results.wait()
+        if execution.attempt.step == 5:
+            has_results.set()
+            await asyncio.sleep(0)
+        await finalize_plan(orchestrator, attempt, execution)
+
+    monkeypatch.setattr(StragglerPolicy, "wait_for_retry_reason", report_late_bank)
+    monkeypatch.setattr(Orchestrator, "_finalize_plan", finalize_after_report)
+    with start_run(straggler_policy="defer") as run:
+        run.advance_by(8)
+        assert "late: bank-001" in run.list_aborts()[0]
+
+
+def test_helper_without_its_plans_accepts_a_final_plan_although_the_witnesses_lost_theirs():
+    """The orchestrator proposes no other plan, so a refusal would last as long as the session."""
+    with start_run(**TOP_UP_FIELDS, step_count=30) as run:
+        run.advance_by(3)
+        run.stop_node("bank-007.0")
+        run.wait_until(lambda: run.world.counters["rows deferred"])
+        with schedules.hold_commits():
+            run.run_for(2)
+        early_sums = [line for line in run.world.trace if EARLY_SUM_EVENT in line]
+        assert early_sums[-1].endswith(f" {run.step + 1}")
+        for name in "helper", "bank-000.0", "bank-001.0", "bank-002.0":
+            run.stop_node(name)
+            run.nodes[name].image = DiskImage()
+            run.restart_node(name)
+        run.restart_node("bank-007.0")
+        run.check_end()

@@ -43,6 +43,7 @@ APPROVAL_GRACE_SECONDS = 1.0
 @dataclasses.dataclass
 class Proposal:
     attempt: messages.Attempt
+    is_plan_final: bool
     parent: ChainHead
     begin: asyncio.Future[messages.Begin]
     execution: CoordinatorAttempt | None = None
@@ -150,8 +151,8 @@ class Helper:
     async def _follow_orchestrator(self) -> messages.RunEnded:
         while True:
             match await self._inbox.get():
-                case messages.Propose(attempt):
-                    self._open_proposal(attempt)
+                case messages.Propose(attempt, is_plan_final):
+                    self._open_proposal(attempt, is_plan_final)
                 case messages.Waiting(names, cause):
                     self._awaited_by_orchestrator, self._cause = names, cause
                 case messages.ProbeLinks() as probe:
@@ -181,7 +182,7 @@ class Helper:
         if not is_head or (run_end.is_final and not may_be_final):
             raise ProtocolViolation("the orchestrator's end of the run does not match the chain")
 
-    def _open_proposal(self, attempt: messages.Attempt) -> None:
+    def _open_proposal(self, attempt: messages.Attempt, is_plan_final: bool) -> None:
         """The open proposals form one chain, so no record has two of them at a time."""
         if len(attempt.id) != NONCE_BYTES or attempt.id in self._proposals:
             refuse_attempt(attempt, "its nonce is not fresh")
@@ -192,7 +193,8 @@ class Helper:
         check_succession(attempt, parent)
         self._check_cache_id(attempt)
         self._check_sum_bit_count(attempt)
-        proposal = Proposal(attempt, parent, asyncio.get_running_loop().create_future())
+        begin = asyncio.get_running_loop().create_future()
+        proposal = Proposal(attempt, is_plan_final, parent, begin)
         proposal.task = asyncio.create_task(self._run_proposal(proposal))
         proposal.task.add_done_callback(self._check_task)
         self._proposals[attempt.id] = proposal
@@ -251,8 +253,12 @@ class Helper:
             refuse_attempt(execution.attempt, "its kind or the job has no plan to finalize")
         execution.finalize_plan().add_done_callback(self._check_task)
 
-    def _admit_plan(self, attempt: messages.Attempt) -> bool:
-        """An orchestrator that has lost the step's final plan gets it before the refusal."""
+    def _admit_plan(self, attempt: messages.Attempt, is_plan_final: bool) -> bool:
+        """An orchestrator that has lost the step's final plan gets it before the refusal.
+
+        A final plan has no alternative, so a connected silo that lost its plans does not block it.
+        The bounds need a surviving copy anyway: an emptied silo reports no plan after reconnecting.
+        """
         context, layout = self._context, self._context.silos.layout
         if attempt.kind == "step":
             final_counts = context.final_plan.find_counts(layout, attempt.step, attempt.debts)
@@ -260,6 +266,8 @@ class Helper:
                 context.peer.send(messages.FinalPlan(attempt.step, attempt.debts, final_counts))
                 return False
         reports = self._list_plan_reports() if self._may_lack_plans(attempt.step) else None
+        if reports and is_plan_final:
+            reports = [(silo_index, report or []) for silo_index, report in reports]
         return admit_attempt(self._plans, layout, attempt, context.ledger.head, reports)
 
     def _check_decision(self, attempt_id: bytes) -> None:
@@ -292,7 +300,7 @@ class Helper:
         await context.changes.wait_until(lambda: self._is_ready(attempt, proposal.parent))
         await self._check_kind(attempt, proposal.parent)
         silos.rules.check_plan(attempt, silos.validation_counts)
-        if not self._admit_plan(attempt):
+        if not self._admit_plan(attempt, proposal.is_plan_final):
             context.peer.send(create_plan_refusal(attempt.id))
             return
         nonce = secrets.token_bytes(NONCE_BYTES)

@@ -293,6 +293,8 @@ class Propose(BaseMessage, frozen=True):
     """Orchestrator to helper. The attempt's id is still the orchestrator's nonce."""
 
     attempt: Attempt
+    is_plan_final: bool = False
+    """Whether the step may have no other plan, because the silos may have unmasked its sum."""
 
 
 class Accept(BaseMessage, frozen=True):

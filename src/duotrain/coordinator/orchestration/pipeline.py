@@ -97,7 +97,9 @@ class Pipeline:
         cache_id = self._cache_id if kind in UPDATE_KINDS else b""
         is_step_cached = kind in UPDATE_KINDS and self._cache_id == self._newest_step_id
         proposal = planners.proposals.create_proposal(attempt, kept_silos, cache_id, is_step_cached)
-        context.peer.send(messages.Propose(proposal))
+        step_key = context.silos.layout, proposal.step, proposal.debts
+        is_final = context.final_plan.find_counts(*step_key) == proposal.row_counts
+        context.peer.send(messages.Propose(proposal, is_final))
         acceptance = await attempt.acceptance
         admit_attempt(
             planners.stragglers.plans, context.silos.layout, proposal, context.ledger.head
