@@ -1,6 +1,6 @@
 # Banks that lost their votes elected a second coordinator
 
-**Status.** Fixed before any release, except for the case under "What remains".
+**Status.** Fixed before any release.
 
 **Found by.** An independent reading of [the election](../standby-coordinators.md#the-argument), whose first step assumes that a bank remembers its vote.
 
@@ -15,10 +15,16 @@ votes only for a chain of at most the setup record.
 
 **Cost.** If a majority depends on an emptied bank that cannot catch up, the takeover needs an operator.
 
-**What remains.** A coordinator that never saw the result can still be elected by a majority of banks that were all restored from before it,
-if they reach it before the winner. A bank cannot tell a restored disk from a restart. Refusing to vote after every restart would stop a run
-whose banks restart while one coordinator is lost. The elected coordinator copies the missing records from the other server, like a restored
-one. So a fork needs this at both servers at once.
+**A second fix.** A coordinator that never saw the result could still be elected by banks that were all restored from before it. With that at one
+server, it copied the missing records from the other server. At both servers, one current bank halted the run. With every bank restored, the two standbys
+replaced 5 confirmed steps unnoticed, although no server had lost a disk.
 
-**Test.** `tests/simulation/test_standbys.py::test_banks_that_lose_their_votes_elect_no_second_coordinator`.
-`test_restored_banks_elect_no_coordinator_that_missed_the_election` is expected to fail.
+A bank cannot tell a restored disk from a restart. Refusing every vote after a restart would stop a run in which one bank is down when a coordinator is lost.
+So until it has applied a record, a bank also compares the candidate with the other server's active coordinator, which must itself need no votes. The helper confirms
+a record first, so one record of difference is allowed. The other server can only withhold such a vote, and it can stop the run anyway. If it has no standby, there is no comparison and no fork.
+
+The cost: if most banks restart while both servers lack a coordinator and neither has held its election, an operator must act.
+A replaced coordinator that resumes from a pause vouches for a stale chain until it notices its lost link, for up to 1.5 s. With every bank restored too, that equals a restore of every running party.
+
+**Test.** `tests/simulation/test_standbys.py::test_banks_that_lose_their_votes_elect_no_second_coordinator`, `test_restored_banks_elect_no_coordinator_that_missed_the_election`
+and `tests/simulation/test_elections.py`.

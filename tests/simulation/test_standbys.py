@@ -224,7 +224,6 @@ def test_banks_that_lose_their_votes_elect_no_second_coordinator(disk, is_result
     lose_votes_after_election(disk, is_result_known)
 
 
-@pytest.mark.xfail(strict=True, raises=ViolationError, reason="a restored bank votes again")
 def test_restored_banks_elect_no_coordinator_that_missed_the_election():
     lose_votes_after_election("old", is_result_known=False)
 
@@ -284,7 +283,8 @@ def test_split_banks_elect_one_coordinator():
 
 
 def test_standby_that_has_not_caught_up_asks_for_no_votes():
-    with start_run() as run:
+    """With a standby at the other server too, restored banks would refuse their votes."""
+    with start_run(standby_names=("helper",)) as run:
         begin_training(run)
         images = {node.name: node.get_image() for node in run.world.silos}
         run.lose_node("helper.1")
@@ -299,7 +299,7 @@ def test_standby_that_has_not_caught_up_asks_for_no_votes():
         for name, image in images.items():  # With their old heads, the banks cannot tell.
             run.replace_disk(name, image)
         run.expect_stall(8)
-        assert run.get_active_names() == ["orchestrator"]
+        assert run.get_active_names() == []
 
 
 def test_rewind_does_not_halt_the_standbys_that_have_the_lost_records():
@@ -512,6 +512,11 @@ FENCING_MUTANTS = {
         [Edit(f"{_VOTER}._has_every_record", "return self._heads.is_rewinding", "return True")],
         lambda: test_restored_disks_form_no_stale_pair("old"),
         "without a confirmed record",
+    ),
+    "a restored bank ignores the other server's chain": (
+        [Edit(f"{_VOTER}._is_confirmed", " and other_count <= record_count + 1", "")],
+        test_restored_banks_elect_no_coordinator_that_missed_the_election,
+        "are alone",
     ),
     "a standby is a candidate before its admission": (
         [Edit(f"{_TERMS}.follow_replica", "is_candidate=False", "is_candidate=True")],

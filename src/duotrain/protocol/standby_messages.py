@@ -21,13 +21,14 @@ class RoleHello(BaseMessage, frozen=True):
 
 
 class CoordinatorRole(BaseMessage, frozen=True):
-    """Coordinator to client, on each change.
+    """Coordinator to client, on each change of a field other than record_count.
 
     Attributes:
         term_number: The newest term in which it is a candidate, or None if it has no standby.
         is_elected: The banks have elected it in that term.
         candidate_record_count: The length of its chain while it asks for votes, or else None.
         is_taking_over: It was elected after losing the other coordinator, and no step has followed.
+        record_count: The length of its chain while it is active and needs no votes, or else None.
     """
 
     replica_index: ReplicaIndex = 0
@@ -36,6 +37,7 @@ class CoordinatorRole(BaseMessage, frozen=True):
     is_elected: bool = False
     candidate_record_count: Index | None = None
     is_taking_over: bool = False
+    record_count: Index | None = None
 
     def get_rank(self) -> tuple[float, bool]:
         """A replaced coordinator that has not noticed ranks below its successor."""
@@ -69,6 +71,8 @@ class ReplicaState(BaseMessage, frozen=True):
     rewind_count: Index
     record_count: Index
     is_alone: bool
+    is_candidate: bool
+    was_elected: bool
     is_active: bool
 
 

@@ -46,6 +46,11 @@ class CoordinatorFinder:
         """Return that of the coordinator at `address`, or else that of a sole coordinator."""
         return self._roles.get(self.address, CoordinatorRole())
 
+    def find_record_count(self) -> int | None:
+        """Return the active coordinator's, as of some time after this node's start."""
+        counts = (role.record_count for role in self._roles.values())
+        return max((count for count in counts if count is not None), default=None)
+
     def list_loops(self) -> list[Awaitable[None]]:
         """Return the coroutines that must run beside `connect_active`."""
         addresses = () if self._server.standby is None else self._server.coordinators

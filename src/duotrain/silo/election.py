@@ -1,6 +1,7 @@
 """A bank's vote on which of a server's two coordinators continues without the other."""
 
 import contextlib
+from collections.abc import Sequence
 
 from duotrain.commit.record import SERVER_NAMES
 from duotrain.commit.silo_head import SiloHeadStore
@@ -16,10 +17,10 @@ def create_finders(
     options: NodeOptions, endpoint: Endpoint, heads: SiloHeadStore, replica_index: int
 ) -> list[CoordinatorFinder]:
     """Return one per server. Only replica 0 votes, because two replicas could vote differently."""
-    finders = []
+    finders: list[CoordinatorFinder] = []
     for server_index, server in enumerate(options.consortium.servers):
         is_voter = server.standby is not None and not replica_index
-        update_vote = Voter(options, server_index, heads).update_vote if is_voter else None
+        update_vote = Voter(options, server_index, heads, finders).update_vote if is_voter else None
         finders.append(CoordinatorFinder(endpoint, server, update_vote))
     return finders
 
@@ -27,9 +28,18 @@ def create_finders(
 class Voter:
     """Casts the silo's one vote in each term of one server."""
 
-    def __init__(self, options: NodeOptions, server_index: int, heads: SiloHeadStore) -> None:
+    def __init__(
+        self,
+        options: NodeOptions,
+        server_index: int,
+        heads: SiloHeadStore,
+        finders: Sequence[CoordinatorFinder],
+    ) -> None:
         self._file = RunStateFile(options, f"{SERVER_NAMES[server_index]}-vote.v1", Vote())
         self._heads = heads
+        self._finders = finders
+        self._other_index = 1 - server_index
+        self._has_other_standby = options.consortium.servers[self._other_index].standby is not None
 
     def update_vote(self, role: CoordinatorRole) -> Vote:
         """Return the vote, which is durable. On a full disk, it stays the previous one."""
@@ -53,4 +63,17 @@ class Voter:
             return False
         if (head := self._heads.head) is None:
             return record_count <= 1
-        return self._heads.is_rewinding or head.index < record_count
+        return self._heads.is_rewinding or (
+            head.index < record_count and self._is_confirmed(record_count)
+        )
+
+    def _is_confirmed(self, record_count: int) -> bool:
+        """Restored silos could elect a stale coordinator at each server, and that pair would fork.
+
+        So a silo that has not caught up compares the candidate with the other server, which can be
+        one record ahead. If that has no standby, its sole coordinator has every record.
+        """
+        if self._heads.has_accepted_record or not self._has_other_standby:
+            return True
+        other_count = self._finders[self._other_index].find_record_count()
+        return other_count is not None and other_count <= record_count + 1

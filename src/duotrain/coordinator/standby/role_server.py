@@ -3,6 +3,8 @@
 from collections.abc import Callable
 from typing import Any
 
+import msgspec
+
 from duotrain.config.consortium import Consortium
 from duotrain.net.connection import Connection
 from duotrain.net.endpoint import ConnectionCallback, Endpoint
@@ -34,8 +36,10 @@ class RoleServer:
         self._connections: set[Connection] = set()
 
     def set_role(self, role: CoordinatorRole) -> None:
-        if role != self.role:
-            self.role = role
+        previous, self.role = self.role, role
+        if previous.record_count is not None and role.record_count is not None:
+            previous = msgspec.structs.replace(previous, record_count=role.record_count)
+        if role != previous:
             for connection in self._connections:
                 connection.send(role)
 

@@ -22,13 +22,18 @@ class StoredTerm(NamedTuple):
 
     number: int = 0
     is_candidate: bool = True
+    was_elected: bool = False
 
 
 def outranks_replica(own: ReplicaState, other: ReplicaState, replica_index: int) -> bool:
-    """Return whether the coordinator with `own` becomes or stays active. Replica 0 wins a tie."""
+    """Return whether the coordinator with `own` becomes or stays active. Replica 0 wins a tie.
+
+    With equal chains, one that continued without the other can have the open step's final plan.
+    """
 
     def get_rank(state: ReplicaState, index: int) -> tuple[int, ...]:
-        return state.rewind_count, state.record_count, state.is_alone, state.is_active, -index
+        flags = state.is_alone, state.is_candidate, state.was_elected, state.is_active
+        return state.rewind_count, state.record_count, *flags, -index
 
     return get_rank(own, replica_index) > get_rank(other, 1 - replica_index)
 
@@ -100,7 +105,7 @@ class TermMachine:
         for vote in set(self.votes.values()):
             is_own = vote.replica_index == self._replica_index and vote.term_number >= min_number
             if is_own and self._has_majority(vote.__eq__):
-                self._set_term(StoredTerm(vote.term_number, is_candidate=True))
+                self._set_term(StoredTerm(vote.term_number, is_candidate=True, was_elected=True))
                 self.is_active = self.is_alone = self.is_elected = True
                 return
         if self.end_hash is not None:

@@ -1,0 +1,88 @@
+"""What survives an election that one of the two coordinators has missed."""
+
+import pytest
+
+from simulation.deferral_schedules import hold_commits
+from simulation.scenario import SERVER_NAMES
+from simulation.seams import EARLY_SUM_EVENT
+from simulation.standby_runs import start_run
+from simulation.test_standbys import STANDBY_NAMES, begin_training
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+def test_returning_coordinators_keep_the_final_plan_of_the_first_step_after_a_takeover(fault):
+    """The elected coordinators restart before its commit, so the chains do not rank the two."""
+    with start_run(straggler_policy="defer", step_count=60) as run:
+        begin_training(run)
+        resume_worker = run.lose_node("helper/worker-0", "pause")
+        run.expect_stall(0.5)
+        end_faults = [run.lose_node(name, fault) for name in SERVER_NAMES]
+        run.wait_until(lambda: set(STANDBY_NAMES) <= set(run.get_active_names()))
+        sum_count, step = run.world.counters[EARLY_SUM_EVENT], run.step
+        resume_worker()
+        with hold_commits():
+            run.wait_until(lambda: run.world.counters[EARLY_SUM_EVENT] > sum_count)
+        assert run.step == step
+        heal_links = run.cut_links(STANDBY_NAMES, [node.name for node in run.world.silos])
+        for name in STANDBY_NAMES:
+            run.restart_node(name)
+        for name, end_fault in zip(SERVER_NAMES, end_faults, strict=True):
+            run.cut_link(f"{name}/worker-0", "bank-000.0", is_reset=True)
+            end_fault()
+        run.run_for(2)
+        heal_links()
+        run.run_for(12)
+        run.world.network.blocked_until.clear()
+        run.check_models()
+
+
+def restore_banks_after_election(run, server_names):
+    """The standbys miss an election and 5 steps, and then meet only banks with older disks.
+
+    Return the functions that restart the elected coordinators.
+    """
+    begin_training(run)
+    standby_names = [f"{name}.1" for name in server_names]
+    images = {node.name: node.get_image() for node in run.world.silos}
+    run.advance_by(1)
+    heal_links = run.cut_links(standby_names, [x for x in run.nodes if x not in standby_names])
+    run.advance_by(5)
+    end_faults = [run.lose_node(name) for name in server_names]
+    for name, image in images.items():
+        run.replace_disk(name, image)
+    heal_links()
+    return end_faults
+
+
+@pytest.mark.parametrize("names", [SERVER_NAMES, SERVER_NAMES[:1], SERVER_NAMES[1:]], ids=str)
+def test_restored_banks_wait_for_the_coordinators_that_have_the_confirmed_steps(names):
+    with start_run(step_count=20) as run:
+        end_faults = restore_banks_after_election(run, names)
+        run.expect_stall(10)
+        assert not set(STANDBY_NAMES) & set(run.get_active_names())
+        for end_fault in end_faults:
+            end_fault()
+        run.check_models()
+
+
+@pytest.mark.parametrize("name", SERVER_NAMES)
+def test_only_standby_that_restored_banks_elect_copies_the_other_servers_records(name):
+    with start_run(step_count=20, standby_names=(name,)) as run:
+        run.observe_failover = lambda failover: None  # Two coordinators are alone.
+        restore_banks_after_election(run, [name])
+        run.check_models()
+
+
+@pytest.mark.parametrize("name", SERVER_NAMES)
+@pytest.mark.parametrize("point", ["send ChainCommit", "send ChainAcknowledgement"])
+def test_restarted_banks_elect_a_current_standby(name, point):
+    """After its ChainAcknowledgement, the helper has one record more than orchestrator.1."""
+    with start_run() as run:
+        begin_training(run)
+        points = []
+        run.world.on_point = lambda process, point_name: points.append(point_name)
+        run.wait_until(lambda: point in points)
+        run.lose_node(name)
+        for node in run.world.silos:
+            run.restart_node(node.name)
+        run.advance_by(3)
