@@ -165,6 +165,7 @@ time, and [docs/](../docs) describes the product. [bugs/](bugs) has one entry pe
 - [Simulating the production nodes](simulation.md)
 - [Scripted schedules for rarely reached mutants](scripted-mutant-schedules.md)
 - [Testing the promises with real processes](fault-testing.md)
+- [Reading the code before 0.3.0, and cancellation](release-reading.md)
 - [Testing that servers see nothing and that no mask is reused](privacy-testing.md)
 - [Testing an orchestrator that deviates](deviating-orchestrator.md)
 - [Checking that a failed range check cannot be hidden](tampering-tests.md)

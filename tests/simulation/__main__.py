@@ -9,6 +9,7 @@ from collections import Counter
 from multiprocessing import get_context
 
 from duotrain.system.resources import get_core_count
+from simulation.combined_schedules import run_combined_schedule
 from simulation.mutants import MUTANTS, apply_mutant
 from simulation.scenario import get_root_directory
 from simulation.schedule import run_schedule
@@ -17,7 +18,10 @@ from simulation.schedule import run_schedule
 def run_timed_schedule(options, seed):
     start_time = time.process_time()
     with apply_mutant(MUTANTS[options.mutant]) if options.mutant else contextlib.nullcontext():
-        outcome = run_schedule(seed, options.verbose, is_wide=options.wide)
+        if options.combined:
+            outcome = run_combined_schedule(seed)
+        else:
+            outcome = run_schedule(seed, options.verbose, is_wide=options.wide)
         return seed, outcome, time.process_time() - start_time
 
 
@@ -28,6 +32,7 @@ def main() -> int:
     parser.add_argument("--processes", type=int, default=get_core_count())
     parser.add_argument("--verbose", action="store_true", help="trace each message and disk call")
     parser.add_argument("--wide", action="store_true", help="draw longer and more varied jobs")
+    parser.add_argument("--combined", action="store_true", help="add standbys and lasting faults")
     parser.add_argument("--counters", action="store_true", help="print each event's count")
     parser.add_argument("--mutant", choices=MUTANTS, metavar="NAME", help="apply a deliberate bug")
     options = parser.parse_args()

@@ -27,7 +27,11 @@ def pause_at_point(run, node_name, point):
 
 def hold_commits():
     """An attempt that reaches its commit inside this context waits there until it is dropped."""
-    return mock.patch.object(CoordinatorAttempt, "commit_record", lambda *_: asyncio.Event().wait())
+
+    async def wait_for_drop(*_):
+        await asyncio.Event().wait()
+
+    return mock.patch.object(CoordinatorAttempt, "commit_record", wait_for_drop)
 
 
 def withhold_done():
