@@ -109,17 +109,23 @@ def _vary_placement(party_name: str) -> None:
         # could get [4, 0]. With this order, step 1 has two owners and thus a ClipFactor message.
         weight_cycle = itertools.cycle([[3, 4], [4, 0], [4, 4]])
 
+    is_next_direct = False
+
     @wrap_function(SiloBalancer, "is_limited_by_link")
     def is_limited_by_link(original, balancer, silo_index):
-        """Each silo but the first two is slow once it has reported a rate, late or not."""
-        return silo_index > 1 and silo_index in balancer._rate_reports
+        """Each silo but the first is slow once it has reported a rate, late or not.
 
-    direct_cycle = itertools.cycle([True, False])
+        With direct reveals, the second is not slow either, so that two silos' pads can collide.
+        """
+        return silo_index > int(is_next_direct) and silo_index in balancer._rate_reports
 
     @wrap_function(ProposalBuilder, "_chooses_direct_reveals")
     def chooses_direct_reveals(original, builder, kind):
-        is_allowed = builder._is_remote and builder._context.model.may_reveal_directly(kind)
-        return is_allowed and next(direct_cycle)
+        nonlocal is_next_direct
+        if not (builder._is_remote and builder._context.model.may_reveal_directly(kind)):
+            return False
+        is_direct, is_next_direct = is_next_direct, not is_next_direct
+        return is_direct
 
     @wrap_function(WorkerBalancer, "get_weights")
     def get_weights(original, balancer):

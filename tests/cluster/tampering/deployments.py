@@ -22,6 +22,9 @@ DIVIDED = Deployment(
 )
 """Each server is the primary of a part of the silo sum, and of a row task of bank-000."""
 
+TWO_HOSTS = DIVIDED._replace(name="two-hosts", has_one_host_per_server=True)
+"""The steps have direct reveals."""
+
 DEFERRING = Deployment(
     "deferring",
     {"training": {"steps": 30, "batch_size": 128, "min_contributing_silos": 2}},

@@ -36,6 +36,7 @@ class Deployment(NamedTuple):
     row_counts: tuple[int, ...]
     worker_count: int = 1
     has_separate_hosts: bool = False
+    has_one_host_per_server: bool = False
 
 
 class Outcome(NamedTuple):
@@ -135,6 +136,8 @@ class Cluster:
         addresses = self._resources.enter_context(reserve_addresses(address_count))
         if runner.deployment.has_separate_hosts:
             addresses = assign_separate_hosts(addresses)
+        if runner.deployment.has_one_host_per_server:
+            addresses = [a._replace(host=f"127.0.0.{2 + i % 2}") for i, a in enumerate(addresses)]
         servers = (
             Server(name, addresses[i], tuple(addresses[i + 2 :: 2]), runner.certificates[name])
             for i, name in enumerate(SERVER_NAMES)

@@ -19,6 +19,7 @@ from duotrain.training.placement.topology import (
     Topology,
     choose_chunk_row_count,
     choose_dealers,
+    prefers_direct_reveals,
     split_chunks,
     split_evenly,
 )
@@ -67,6 +68,21 @@ def test_chunks_are_larger_only_on_one_host_without_torch(helper_host, layer_typ
     )
     consortium = SimpleNamespace(servers=[orchestrator, helper])
     assert choose_chunk_row_count(parse_job(text), consortium) == expected_count
+
+
+@pytest.mark.parametrize(
+    ("worker_hosts", "expected"),
+    [
+        (("a", "b"), True),
+        (("aa", "bb"), True),
+        (("aa", "aa"), False),
+        (("ab", "cc"), False),
+        (("aa", "bc"), False),
+    ],
+)
+def test_direct_reveals_need_one_separate_host_per_server(worker_hosts, expected):
+    servers = [SimpleNamespace(workers=[Address(h, 7000) for h in hosts]) for hosts in worker_hosts]
+    assert prefers_direct_reveals(SimpleNamespace(servers=servers)) == expected
 
 
 @given(table_sizes, batch_sizes, worker_counts)

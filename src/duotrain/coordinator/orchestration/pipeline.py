@@ -23,6 +23,8 @@ from duotrain.coordinator.silos.record_stream import SiloLink
 from duotrain.coordinator.step_timing import StepTimingLog
 from duotrain.protocol import messages
 from duotrain.protocol.attempts import admit_attempt
+from duotrain.protocol.failures import ProtocolViolation
+from duotrain.ring.prg import SEED_BYTES
 from duotrain.system.concurrency import discard_futures
 from duotrain.training.programs import UPDATE_KINDS
 from duotrain.training.schedule import ChainHead, Kind
@@ -101,6 +103,8 @@ class Pipeline:
         is_final = context.final_plan.find_counts(*step_key) == proposal.row_counts
         context.peer.send(messages.Propose(proposal, is_final))
         acceptance = await attempt.acceptance
+        if proposal.has_direct_reveals and (size := len(acceptance.reveal_seed)) != SEED_BYTES:
+            raise ProtocolViolation(f"the helper's reveal_seed has {size} bytes, not {SEED_BYTES}")
         admit_attempt(
             planners.stragglers.plans, context.silos.layout, proposal, context.ledger.head
         )
