@@ -120,4 +120,5 @@ It multiplies the result by 1.25, a factor that was chosen by hand from earlier 
 Later runs on other machines, with real `check --save` files, gave 111 against 96, 107 and 95 for `continental`, and 284 against 277, 223 and 250 for `mixed`.
 On the noisiest machines, with the same nominal links, runs made 73 to 82, so the estimate cannot hold within 25% everywhere. It knows nothing about processors.
 
-`check` probes all 18 addresses one after another, which takes a bank at 100 Mbit/s over 45 s.
+`check` measured the rates to all 18 addresses one after another, which took a bank at 100 Mbit/s over 45 s. It now measures them once per host,
+so 8 times here, and only the round trip to the other addresses. That was not timed on these machines. Shorter transfers were rejected: TCP's slow start would lower the rates of distant banks.

@@ -205,11 +205,13 @@ class Endpoint:
                 connection.stream.abort("its process has restarted")
             return
 
-    async def probe(self, address: Address, expected_name: str) -> LinkMeasurement:
+    async def probe(
+        self, address: Address, expected_name: str, host_link: LinkMeasurement | None = None
+    ) -> LinkMeasurement:
         """Measure the link to a listener. Make one attempt, and raise NetworkError if it fails."""
         connection = await self._open_connection(address, expected_name, is_probe=True)
         async with _close_on_failure(connection, "probe", PROBE_TIMEOUT_SECONDS):
-            measurement = await measure_link(connection)
+            measurement = await measure_link(connection, host_link)
         connection.close()
         return measurement
 

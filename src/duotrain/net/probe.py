@@ -1,7 +1,7 @@
 """Measures a link to a listener, for the preflight check."""
 
 import time
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
@@ -27,9 +27,16 @@ class LinkMeasurement:
     download_bytes_per_second: float
 
 
-async def measure_link(connection: Connection) -> LinkMeasurement:
-    """Time pings, then uploads, then downloads against `answer_probes`."""
+async def measure_link(
+    connection: Connection, host_link: LinkMeasurement | None
+) -> LinkMeasurement:
+    """Time pings, then uploads, then downloads against `answer_probes`.
+
+    host_link is an earlier measurement of the same host, whose rates replace the transfers.
+    """
     round_trip = min([await _time_exchange(connection, 0, 0) for _ in range(_PING_COUNT)])
+    if host_link is not None:
+        return replace(host_link, round_trip_seconds=round_trip)
     upload_rate = await _measure_rate(connection, round_trip, is_upload=True)
     download_rate = await _measure_rate(connection, round_trip, is_upload=False)
     return LinkMeasurement(round_trip, upload_rate, download_rate)

@@ -425,28 +425,29 @@ class Preflight:
         router = Router(self._consortium, self._role == "silo")
         for server in self._consortium.servers:
             worker_links = []
+            links_by_host: dict[str, LinkMeasurement] = {}
             for process_name, address in server.get_node_addresses().items():
                 label = f"{server.name} {process_name}"
+                host_link = links_by_host.get(address.host)
                 try:
-                    link = uvloop.run(self._probe_link(server, address, deadline))
+                    link = uvloop.run(self._probe_link(server, address, host_link, deadline))
                 except NetworkError as error:
                     yield CheckResult("link", "failed", f"{label}: {error}")
                     continue
+                links_by_host[address.host] = link
                 worker_links += [link] if address in server.workers else []
-                yield CheckResult(
-                    "link",
-                    "ok",
-                    f"{label} at {router.find_path(address)}: "
-                    f"round trip {1e3 * link.round_trip_seconds:.1f} ms, "
-                    f"up {link.upload_bytes_per_second * 8e-6:,.0f} Mbit/s, "
-                    f"down {link.download_bytes_per_second * 8e-6:,.0f} Mbit/s",
-                )
+                figures = f"round trip {1e3 * link.round_trip_seconds:.1f} ms"
+                if host_link is None:
+                    figures += f", up {link.upload_bytes_per_second * 8e-6:,.0f} Mbit/s"
+                    figures += f", down {link.download_bytes_per_second * 8e-6:,.0f} Mbit/s"
+                path = router.find_path(address)
+                yield CheckResult("link", "ok", f"{label} at {path}: {figures}")
             if worker_links and server.name != self._identity.name:
                 columns = zip(*map(astuple, worker_links), strict=True)
                 self._links[server.name] = LinkMeasurement(*map(statistics.median, columns))
 
     async def _probe_link(
-        self, server: Server, address: Address, deadline: float
+        self, server: Server, address: Address, host_link: LinkMeasurement | None, deadline: float
     ) -> LinkMeasurement:
         """Retry an unreachable address until the monotonic time `deadline`."""
         endpoint = Endpoint(
@@ -460,7 +461,7 @@ class Preflight:
         try:
             while True:
                 try:
-                    return await endpoint.probe(address, server.name)
+                    return await endpoint.probe(address, server.name, host_link)
                 except NetworkError as error:
                     if isinstance(error, PeerRefused | ProxyRefused) or time.monotonic() > deadline:
                         raise

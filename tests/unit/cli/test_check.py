@@ -5,6 +5,7 @@ import re
 import subprocess
 import sys
 from datetime import timedelta
+from types import SimpleNamespace
 
 import msgspec
 import pytest
@@ -14,6 +15,8 @@ from duotrain.config.consortium import load_consortium
 from duotrain.config.job_file import get_job_hash, load_job
 from duotrain.launcher.ports import reserve_addresses
 from duotrain.monitoring.monitor import Monitor
+from duotrain.net import probe
+from duotrain.net.endpoint import Endpoint
 from duotrain.net.probe import LinkMeasurement
 from duotrain.preflight import checks
 from duotrain.preflight.measurements import PartyMeasurement, read_measurement
@@ -268,3 +271,40 @@ def test_server_check_names_an_unreachable_sibling(invoke, create_consortium, tm
                 process.terminate()
     assert re.search(r"ok +link +north worker 0 at", outcome.stdout)
     assert re.search(r"failed +link +north worker 1: .*firewalls", outcome.stdout)
+
+
+def test_rates_are_measured_once_per_host(invoke, create_consortium, tmp_path, monkeypatch):
+    """On a slow link, each measurement takes over 2 s, and a round trip only milliseconds."""
+    create_workspace(tmp_path)
+    create_consortium(["127.0.0.2:1", "127.0.0.2:2", "127.0.0.3:1", "127.0.0.4:1"])
+    measured_hosts = []
+
+    async def time_exchange(host, upload_bytes, download_bytes):
+        if upload_bytes:
+            measured_hosts.append(host.name)
+        return 1.0 if upload_bytes or download_bytes else 0.01
+
+    async def open_connection(endpoint, address, expected_name, is_probe):
+        return SimpleNamespace(name=address.host, close=lambda: None)
+
+    monkeypatch.setattr(probe, "_time_exchange", time_exchange)
+    monkeypatch.setattr(Endpoint, "_open_connection", open_connection)
+    outcome = invoke("check", *SILO_ARGUMENTS, "--save", "alpha.json")
+    assert measured_hosts == ["127.0.0.2", "127.0.0.3", "127.0.0.4"]
+    assert outcome.stdout.count("round trip 10.0 ms") == 4
+    links = json.loads((tmp_path / "alpha.json").read_text())["links"]
+    assert links["north"] == links["south"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a server keeps a rotation's sums")
+def test_server_needs_under_2_gb_of_disk_for_32_million_sparse_parameters(
+    invoke, create_consortium, tmp_path, monkeypatch
+):
+    merchant = {"buckets": 2_000_000, "embedding_dim": 16, "sparse": True}
+    training = {"batch_size": 4096, "steps": 10_000, "optimizer": {"type": "adam"}}
+    job = {"data": {"categorical": {"merchant": merchant}}, "training": training}
+    create_workspace(tmp_path, job=job)
+    create_consortium()
+    monkeypatch.setattr(checks, "DISK_RESERVE_BYTES", 0)
+    outcome = invoke("check", "--identity", "north", "--state-dir", "state", "--offline")
+    assert float(re.findall(r"about ([\d.]+) GB needed", outcome.stdout)[0]) < 2
