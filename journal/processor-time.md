@@ -104,7 +104,7 @@ Median microseconds for both backward products of 144 x 256 x 512, alternating i
 | Before | 606 | 700 |
 | After | 712 | 711 |
 
-So these products cost 17% more, and are still faster than AVX-512's 1,210. The figures above precede this change. It has no test, because only a timed one could fail.
+So these products cost 17% more, and are still faster than AVX-512's 1,210. The figures above precede this change. `tests/unit/ring/test_amx_work.py` counts the tile multiplications: 11,520 or 15,360 before, and always 15,360 now.
 The time now changes above 32 bits. With the float64 kernels it changes above 28, as in 0.2.0, and doubles at 30. No run reached either.
 
 | Other check | Result |

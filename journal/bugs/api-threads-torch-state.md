@@ -1,6 +1,8 @@
 # API calls in threads gave wrong scores and changed PyTorch's state
 
-**Status.** Fixed for concurrent API calls. Open for the caller's own PyTorch work in another thread.
+**Status.** Fixed for new runs by [captured graphs](../captured-modules.md). [Stored runs](../../docs/compatibility.md#pytorch-modules) keep the rules of their release. The rest describes 0.2.0.
+
+**Status in 0.2.0.** Fixed for concurrent API calls. Open for the caller's own PyTorch work in another thread.
 
 **Found by.** The independent `numerics` test.
 

@@ -1,6 +1,8 @@
 # `torch.cond` fails after the probe in PyTorch 2.5
 
-**Status.** Open. It came with the fix in [module-nonlinear-backward.md](module-nonlinear-backward.md).
+**Status.** A new run needs PyTorch 2.13 since 0.3.0, and that version works. The rest describes 0.2.0.
+
+**Status in 0.2.0.** Open. It came with the fix in [module-nonlinear-backward.md](module-nonlinear-backward.md).
 
 **Found by.** The independent `chunks` test.
 

@@ -1,6 +1,6 @@
 # Failover and recovery can exceed their time limits
 
-**Status.** Open.
+**Status.** Open, except for the empty server after 200,000 steps, which [the backfill](../backfill.md) fixed.
 
 **Found by.** The promise checker, on separate machines.
 
@@ -37,7 +37,5 @@ So are these:
 
 - `tests/simulation/test_server_faults.py::test_empty_coordinator_recovers_within_2_seconds_on_loaded_machines` models
   the load as 10 ms per event loop iteration. A step then takes 0.61 s, and the recovery 2.56 s.
-- `tests/unit/commit/test_long_chain.py::test_an_empty_server_awaits_as_many_records_after_any_step_count` counts the records
-  that are copied before the next commit.
 - `tests/unit/net/test_retransmission.py::test_segment_is_retransmitted_soon_after_a_partition_on_an_older_kernel`.
 - `tests/unit/net/test_heartbeats.py::test_busy_loop_loses_its_connections_within_a_minute`.

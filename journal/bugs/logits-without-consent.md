@@ -1,6 +1,6 @@
 # A bank's logits revealed other banks' rows in jobs that needed no consent
 
-**Status.** Fixed for `bce`, `focal` and `mse`. Open: `cross_entropy` and `validation.interval` are refused without consent.
+**Status.** Fixed for `bce`, `focal` and `mse`. Open: `cross_entropy` is refused without consent. For `validation.interval`, that is [a limit](validation-reveals-weights.md).
 
 **Found by.** A review of 6bd944d, with honest parties.
 

@@ -1,6 +1,8 @@
 # A merged bank was validated on trained rows
 
-**Status.** Fixed. At an unchanged total row count, a false refusal and a holdout from 6bd944d are open.
+**Status.** Fixed for new runs by [the hashed holdout](../hashed-holdout.md). The rest describes 0.2.0.
+
+**Status in 0.2.0.** Fixed. At an unchanged total row count, a false refusal and a holdout from 6bd944d are open.
 
 **Found by.** The independent `exports` test.
 

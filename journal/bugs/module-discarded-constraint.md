@@ -1,6 +1,8 @@
 # A module's in-place weight constraint was discarded
 
-**Status.** Fixed, by a refusal. Open for a constraint that the probe does not trigger.
+**Status.** Fixed for new runs by [captured graphs](../captured-modules.md). [Stored runs](../../docs/compatibility.md#pytorch-modules) keep the rules of their release. The rest describes 0.2.0.
+
+**Status in 0.2.0.** Fixed, by a refusal. Open for a constraint that the probe does not trigger.
 
 **Found by.** The independent `scoring` test.
 

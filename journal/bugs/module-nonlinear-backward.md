@@ -1,6 +1,8 @@
 # A nonlinear backward pass got the gradient of the summed loss
 
-**Status.** Fixed. Open for a hook that the probe does not trigger.
+**Status.** Fixed for new runs by [captured graphs](../captured-modules.md). [Stored runs](../../docs/compatibility.md#pytorch-modules) keep the rules of their release. The rest describes 0.2.0.
+
+**Status in 0.2.0.** Fixed. Open for a hook that the probe does not trigger.
 
 **Found by.** The independent `scoring` test.
 

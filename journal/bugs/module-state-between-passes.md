@@ -1,6 +1,8 @@
 # A module's backward pass used another chunk's tensor
 
-**Status.** Fixed. Open for a hook that is inactive on the probe's inputs, which gave an error of 1.2%.
+**Status.** Fixed for new runs by [captured graphs](../captured-modules.md). [Stored runs](../../docs/compatibility.md#pytorch-modules) keep the rules of their release. The rest describes 0.2.0.
+
+**Status in 0.2.0.** Fixed. Open for a hook that is inactive on the probe's inputs, which gave an error of 1.2%.
 
 **Found by.** The independent `layers` test.
 

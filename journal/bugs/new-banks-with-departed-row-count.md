@@ -1,6 +1,8 @@
 # New banks are taken for a departed bank that was split
 
-**Status.** Open if the total row count stays the same. [Fixed](merged-banks-validate-on-trained-rows.md) otherwise.
+**Status.** Fixed for new runs by [the hashed holdout](../hashed-holdout.md). The rest describes 0.2.0.
+
+**Status in 0.2.0.** Open if the total row count stays the same. [Fixed](merged-banks-validate-on-trained-rows.md) otherwise.
 
 **Found by.** A lead of the independent `scoring` test.
 

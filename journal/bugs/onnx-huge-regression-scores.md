@@ -1,6 +1,8 @@
 # Huge regression scores miss the absolute ONNX tolerance
 
-**Status.** Open.
+**Status.** Fixed by [a relative tolerance](../onnx-standard-exporter.md#tolerance). The rest describes 0.2.0.
+
+**Status in 0.2.0.** Open.
 
 **Found by.** A lead from the module sweep of the independent `graphs` and `exports` tests.
 

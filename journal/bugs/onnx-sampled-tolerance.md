@@ -1,6 +1,8 @@
 # An ONNX module can miss the tolerance on rows that the export does not check
 
-**Status.** Open.
+**Status.** Fixed for new models by [another exporter and tolerance](../onnx-standard-exporter.md#tolerance). The rest describes 0.2.0.
+
+**Status in 0.2.0.** Open.
 
 **Found by.** A lead of the independent `graphs` test.
 

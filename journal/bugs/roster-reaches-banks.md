@@ -16,11 +16,11 @@ older runs resume.
 
 **Test.** `tests/cluster/privacy/test_bank_view.py::test_roster_does_not_show_whose_table_is_unchanged`
 
-## Open since the hashed holdout
+## A limit since the hashed holdout
 
 The roster now has each bank's [held-out count](../hashed-holdout.md). Without `data.split_key`, an edited input gives its row
 another hash, and so changes that count with probability `2f(1 - f)` for a `validation_fraction` of `f`. The count then names the
 bank, although its table size is the same. A `split_key` whose cells stay the same avoids that, and so do validation files.
 Every party derives the batches from the training row counts, so the count cannot simply be hidden.
 
-**Test.** `tests/cluster/privacy/test_bank_view.py::test_held_out_count_does_not_show_whose_inputs_changed`, which is expected to fail.
+**Test.** `tests/cluster/privacy/test_bank_view.py::test_held_out_count_depends_only_on_the_split_keys`.

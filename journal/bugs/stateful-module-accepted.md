@@ -1,6 +1,8 @@
 # Modules with a call counter or a NumPy generator were accepted
 
-**Status.** Fixed for a counter or generator in an attribute of a submodule, and for NumPy's global generator. Open for other state.
+**Status.** Fixed for new runs by [captured graphs](../captured-modules.md). [Stored runs](../../docs/compatibility.md#pytorch-modules) keep the rules of their release. The rest describes 0.2.0.
+
+**Status in 0.2.0.** Fixed for a counter or generator in an attribute of a submodule, and for NumPy's global generator. Open for other state.
 
 **Found by.** Two leads of the independent `connectors` test.
 

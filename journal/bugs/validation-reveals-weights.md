@@ -1,6 +1,6 @@
 # Intermediate validations gave a bank the weights without consent
 
-**Status.** The leak is fixed, before any release. Open: such a job needs consent.
+**Status.** The leak is fixed, before any release. That such a job needs consent is a limit, stated in docs/private-jobs.md.
 
 **Found by.** The independent `secrecy` test.
 
@@ -26,4 +26,3 @@ second model. Each silo now stores the validation in `release.v1` like a release
 **Test.** `tests/unit/cli/test_gradient_sharing.py::test_intermediate_validation_is_refused` and
 `tests/cluster/releases/test_release.py::test_no_step_follows_the_validation_of_an_interrupted_release`.
 `tests/cluster/releases/test_second_release.py::test_rewind_past_the_validation_of_an_interrupted_release` covers the rewind.
-`test_every_job_without_silo_weights_or_exports_needs_no_option` is expected to fail.

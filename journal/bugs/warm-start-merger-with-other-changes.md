@@ -1,6 +1,8 @@
 # A merged or split bank was validated on trained rows
 
-**Status.** [A later fix](merged-banks-validate-on-trained-rows.md) has replaced this one. A merged or split bank with exactly a departed bank's row count is
+**Status.** Fixed for new runs by [the hashed holdout](../hashed-holdout.md). The rest describes 0.2.0.
+
+**Status in 0.2.0.** [A later fix](merged-banks-validate-on-trained-rows.md) has replaced this one. A merged or split bank with exactly a departed bank's row count is
 [open](warm-start-row-identity.md).
 
 **Found by.** The independent `clients` test.

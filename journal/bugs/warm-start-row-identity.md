@@ -1,6 +1,8 @@
 # A warm start identified rows by bank name and count alone
 
-**Status.** Open for a run in which a bank leaves, returns or is renamed, and for files of earlier releases. Fixed otherwise.
+**Status.** Fixed for new runs by [the hashed holdout](../hashed-holdout.md). The rest describes 0.2.0.
+
+**Status in 0.2.0.** Open for a run in which a bank leaves, returns or is renamed, and for files of earlier releases. Fixed otherwise.
 
 **Found by.** A reading of the journal.
 

@@ -217,6 +217,15 @@ def test_download_estimate_is_not_far_below_the_downlink(monkeypatch, factor, ma
     assert 0.8 < statistics.median(ratios) <= max_error, ratios
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the upload's rate is its minimum")
+@pytest.mark.parametrize("upload_rate", [SLOW_RATE, FAST_RATE])
+def test_downlink_that_is_slower_than_the_uplink_is_detected(monkeypatch, upload_rate):
+    model, download_rate = ModelledLink(monkeypatch, upload_rate), 1.25e6
+    model.download_factor = download_rate / upload_rate
+    model.run_steps(20)
+    assert model.link.rates.download < 2 * download_rate
+
+
 def test_estimate_follows_a_rate_that_falls_and_rises(monkeypatch):
     model = ModelledLink(monkeypatch, FAST_RATE)
     for rate in FAST_RATE, 2 * SLOW_RATE, SLOW_RATE, 30e6, FAST_RATE:
