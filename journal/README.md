@@ -186,3 +186,5 @@ time, and [docs/](../docs) describes the product. [bugs/](bugs) has one entry pe
 - [The ported data path on separate machines](data-path-port.md)
 - [The port on separate machines](port-measurements.md)
 - [Tracing the step of `continental`](continental-trace.md)
+- [Lost last segments, and the rest of a slow bank's chain](tail-losses.md)
+- [The 14-bank profiles on fast links](fast-links.md)

@@ -17,6 +17,7 @@ from duotrain.net.errors import ConnectionClosed, PeerRefused, ProtocolError
 from duotrain.net.send_thread import SendThread
 from duotrain.net.sockets import get_arrival_time
 from duotrain.net.stream import TlsStream
+from duotrain.net.tail_probe import TailProbe
 from duotrain.net.tls import TlsContext, TlsSession
 from duotrain.net.uplink.bulk_queue import BulkChannel
 from duotrain.net.uplink.link_meter import LinkMeter, PathMeter
@@ -87,6 +88,7 @@ class Connection:
         )
         self._meters: tuple[LinkMeter, PathMeter] | None = None
         self.stream = TlsStream(sock, context, send_thread, self, peer_label, tls_name)
+        self._tail_probe = TailProbe(self.stream)
 
     @property
     def is_closed(self) -> bool:
@@ -163,10 +165,14 @@ class Connection:
     def set_priority_limit(self, limit: float) -> None:
         """Hold later bulk messages whose priority is `limit` or more, until the limit rises."""
         self._scheduler.set_priority_limit(self._channel, limit)
+        self._tail_probe.enable_probes()
+        self._tail_probe.record_write()
 
     def limit_rate(self, bytes_per_second: int | None) -> None:
         """Have the kernel pace all output that has not left yet. None removes the limit."""
         self.stream.limit_rate(bytes_per_second)
+        if bytes_per_second is not None:
+            self._tail_probe.enable_probes()
 
     def discard_bulk(self, is_obsolete: Callable[[Any], bool]) -> None:
         """Drop each bulk message that is not completely sent and that `is_obsolete` selects."""
@@ -273,6 +279,7 @@ class Connection:
         compressed = self.compress_message(message) if self.compress_message else message
         parts, byte_count = frames.encode_message(compressed, arrays)
         self.stream.write(parts)
+        self._tail_probe.record_write()
         if self.on_transfer is not None:
             self.on_transfer(message, byte_count, False)
 

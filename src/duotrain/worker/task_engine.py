@@ -27,6 +27,7 @@ class TaskLink:
         self._mailbox = task_plan.mailbox
         self._peer_outbox = task_plan.get_outbox(pair)
         self._owner = owner
+        self._turns = task_plan.turns
         links = [task_plan.get_peer(pair)]
         if task.route_index is None:
             links += [task_plan.links.coordinator, *task_plan.links.siblings.values()]
@@ -50,6 +51,7 @@ class TaskLink:
         return words
 
     async def wait_for_capacity(self) -> None:
+        await self._turns.wait_for_turn(self._header.task)
         for connection in self._connections:
             if connection.queued_bytes > TASK_CAPACITY_BYTES:
                 await connection.wait_for_capacity(TASK_CAPACITY_BYTES)

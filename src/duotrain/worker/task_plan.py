@@ -18,6 +18,7 @@ from duotrain.training.programs import list_parameter_tasks, list_task_sums
 from duotrain.training.row_memory import plan_chunks
 from duotrain.worker.links import WorkerLinks
 from duotrain.worker.peer_outbox import PeerOutbox
+from duotrain.worker.task_turns import TaskTurns
 
 
 class WorkerContext(NamedTuple):
@@ -48,6 +49,7 @@ class WorkerTaskPlan:
         self.row_workers: set[int] = set()
         if attempt.kind in ROW_KINDS and self.model.has_server_layers:
             self._assign_rows()
+        self.turns = TaskTurns(attempt, (route[0] for route in self.routes))
         chunk_count = sum(len(self.split_route(index, count)) for index, _, count in self.routes)
         row_sums = [Sum.SERVER, Sum.ROW_CHECKS]
         if attempt.kind == "validation" and self.model.hides_logits:

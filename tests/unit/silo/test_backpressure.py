@@ -132,6 +132,7 @@ def test_worker_task_waits_while_a_send_queue_is_full(receiver):
         connections = {name: StalledConnection() for name in ("peer", "owner", "coordinator")}
         connections[receiver].queued_bytes = MAX_QUEUED_BYTES // 2
         task_plan, task = mock.MagicMock(mailbox=Mailbox()), TaskId(0, None, 0)
+        task_plan.turns = mock.AsyncMock()
         task_plan.get_peer().connection = connections["peer"]
         task_plan.links.coordinator.connection = connections["coordinator"]
         link = TaskLink(task_plan, task, (0, 0), connections["owner"])

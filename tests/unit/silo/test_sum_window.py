@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from duotrain.net.uplink.access_link import AccessLink, LinkRates
-from duotrain.silo.sums.sum_window import SumWindow
+from duotrain.silo.sums.sum_window import ROUND_TRIP_GAIN, SumWindow
 from support.node_harness import RecordingConnection, wait_until
 
 PART_BYTES = [160_000] * 8
@@ -15,7 +15,7 @@ def create_window(bytes_per_second):
     """Return a window with two parts per worker, and a function that lists the held parts."""
     link, senders = AccessLink(), [RecordingConnection() for _ in range(4)] * 2
     link.set_measured_rates(LinkRates(download=bytes_per_second))
-    link.round_trip_seconds = 0.02
+    link.round_trip_seconds = 0.02 / ROUND_TRIP_GAIN  # The window is 50 ms.
 
     def list_held_parts():
         limits = [sender.sent[-1][0].part_index if sender.sent else None for sender in senders]

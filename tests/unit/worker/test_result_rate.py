@@ -20,6 +20,7 @@ async def test_results_are_paced_until_the_sum_follows(network):
     task_plan = SimpleNamespace(
         attempt=SimpleNamespace(id=bytes(16)),
         mailbox=None,
+        turns=None,
         get_outbox=lambda pair: None,
         get_peer=lambda pair: SimpleNamespace(connection=None),
     )

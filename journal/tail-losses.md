@@ -1,0 +1,41 @@
+# Lost last segments, and the rest of a slow bank's chain
+
+## Problem
+
+`continental` made 96 steps per minute where its links allow 135, and Adam on `mixed` missed its ratio. Both wait for a slow bank's chain.
+
+## Method
+
+Equal runs on these machines differed by up to 40%, because the hypervisors withheld up to 2.7 cores of a server machine. So a prototype drew each variant
+anew every 4 steps of one run, from a hash of the step, and the first step after each draw was dropped. An effect is a least-squares coefficient with its standard error, after capping the step
+times at their 70th to 90th percentile. The part count cannot change within a run. Every digest was right. The traces are those of [the earlier method](continental-trace.md#method).
+
+## What the traces showed
+
+With Adam on `mixed`, a quiet step took 285 ms. In ms, for a bank at 100 Mbit/s:
+
+| Part of the chain | Measured | From the links | Cause of the rest |
+|---|---|---|---|
+| A row task at the workers | 33 to 43 | 15 | It arrives amid the fast banks' tasks |
+| The term, 1.7 MB | 145 | 144 | |
+| From the last term at the workers to the last part of the sum | 57 | 27 | The bank's `SumLimit` waits behind its own term, so the window opened late. One part takes 17 |
+
+With all three changes below, the task took 24, the sum's end 25, and a quiet step 260. Most slower steps began with one bank whose host had stalled it for 100 to 300 ms.
+
+On `continental`, **10 of 46 steps had one bank whose sum was 250 to 500 ms late.** The other parts had arrived on time. The late ones were the last data on their connections, mostly after a burst or
+a stall of the bank's host. The delay fits a lost last segment: TCP sends its own probe after two round trips, and needs another to repair the loss. The losses were inferred from the times, and not counted.
+
+## Each change's gain
+
+| Change | `continental`, from about 700 ms | Adam on `mixed`, from about 320 ms | Kept |
+|---|---|---|---|
+| Two heartbeats after each burst to a slow bank | **-76 ± 23**; the upper quartile fell from 916 to 746 | Not measured alone | Yes: `net/tail_probe.py` |
+| Slow banks' tasks compute first | -38 ± 28 and -37 ± 21 | +9 ± 8, -1 ± 8, +13 ± 10 | Yes, at workers that have such a task |
+| A sum window that is 50 ms longer; 40 ms on `mixed` | -22 ± 28 and -35 ± 21 | -16 ± 8 with 8 parts, +5 ± 7 with 16, +30 ± 9 with 32 | As 0.6 round trips: 48 ms, and 12 on `mixed` |
+| 16 parts per sum in place of 8 | -80, between two runs | 0, between two runs; -19 with 32 | Yes, on weak evidence |
+| Parts leave at 1.05 times the measured rate, in place of 1.25 | -3 ± 22 | | No |
+
+**Wrong guess: the parts leave too fast.** Slower parts changed nothing. A stalled receiver gets a burst however the sender spaces it, so the repair has to be quick instead.
+
+A probe is the existing heartbeat frame, so the protocol is unchanged. Probes are sent only for 2 s after a bank has limited the connection's rate or held a part, so fast links have none.
+Kernel settings cannot replace them: Linux has no socket option for its probe's delay.
