@@ -45,13 +45,19 @@ def draw_takeover(loopback, generator):
 
 
 def draw_lost_worker(loopback, generator):
-    """Pauses up to two silos, and hits a worker during the retry, which is often a top-up."""
-    silos = generator.sample(loopback.deployment.list_nodes("silo"), generator.randint(1, 2))
+    """Pauses small silos, whose rows few others replace, and hits a worker during the top-up."""
+    silos = generator.sample(loopback.deployment.list_nodes("silo")[12:], generator.randint(1, 2))
     names = [generator.choice(loopback.deployment.list_nodes("worker"))]
     if generator.random() < 0.3:
         names.append(loopback.find_active_coordinator(generator.choice(SERVERS)))
-    pauses = [(name, "pause", 1.5, generator.uniform(0, 0.1)) for name in silos]
-    return pauses + [draw_fault(generator, name, 0.4) for name in names]
+    # A paused silo is late after about 0.1 s.
+    return [
+        *((name, "pause", 0.7) for name in silos),
+        *(
+            (name, generator.choice(["kill", "pause"]), 0.7, generator.uniform(0.1, 0.25))
+            for name in names
+        ),
+    ]
 
 
 def draw_lost_disks(loopback, generator):
@@ -164,7 +170,7 @@ SCENARIOS = {
     "streaming-defer": (vary_job(PRIVATE_JOB, DEFER), finish_with_takeovers),
     "exports": (vary_job(SHARED_JOB, *EXPORT_SETTINGS, steps=400), finish_with_takeovers),
     "early-release": (vary_job(PRIVATE_JOB, steps=2000), release_early),
-    "top-ups": (vary_job(SHARED_JOB, DEFER, silos=10, workers=3), finish_with_lost_workers),
+    "top-ups": (vary_job(SHARED_JOB, DEFER, silos=20, workers=3), finish_with_lost_workers),
     "lost-disks": (vary_job(SHARED_JOB, DEFER), finish_with_lost_disks),
     "private-lost-disks": (PRIVATE_JOB, finish_with_lost_disks),
     "overflow": (
