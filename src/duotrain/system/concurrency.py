@@ -149,7 +149,8 @@ def discard_futures(futures: Iterable[asyncio.Future[Any]]) -> None:
 
 
 def _log_unexpected_error(future: asyncio.Future[Any]) -> None:
-    if not future.cancelled():
+    """Retrieving a task's CancelledError frees its traceback, whose frames hold large arrays."""
+    with contextlib.suppress(asyncio.CancelledError):
         error = future.exception()
         if error is not sys.exception() and not isinstance(error, DuotrainError):
             log_internal_error(error)
