@@ -135,7 +135,7 @@ def find_format_errors(path, content):
             decode_checked(content, CHECKED_FILE_TYPES[path.name])
         elif path.name == "term.v1":
             _, term = decode_checked(content, tuple[Digest, bytes])
-            msgspec.msgpack.decode(term, type=tuple[int, bool])
+            msgspec.msgpack.decode(term, type=tuple[int, bool, bool])
         elif path.name == "module-fingerprint":
             if not FINGERPRINT_LINE.fullmatch(remove_checksum(content)):
                 yield "does not hold a fingerprint"

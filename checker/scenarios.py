@@ -64,8 +64,9 @@ def draw_lost_disks(loopback, generator):
     """Replaces the disks of both active coordinators, of one server's two, or of every silo."""
     loopback.wait_for_standbys()
     deployment, server = loopback.deployment, generator.choice(SERVERS)
-    if generator.random() < 0.25:
-        faults = [draw_fault(generator, n, 0.1, ["empty"]) for n in deployment.list_nodes("silo")]
+    if generator.random() < 0.4:
+        actions = [generator.choice(["empty", "restore"])]
+        faults = [draw_fault(generator, n, 0.1, actions) for n in deployment.list_nodes("silo")]
         return [*faults, draw_fault(generator, loopback.find_active_coordinator(server), 0.3)]
     active_names = list(map(loopback.find_active_coordinator, SERVERS))
     names = generator.choice([active_names, deployment.list_coordinators(server)])
@@ -110,6 +111,8 @@ def finish_with_lost_disks(loopback, generator):
     for step in (last_step // 2, last_step - 100):
         loopback.wait_for_step(1)
         operations.back_up_servers(loopback)
+        silos = loopback.deployment.list_nodes("silo")
+        loopback.inject_overlapping_faults([(name, "backup", 0) for name in silos])
         inject_until_step(loopback, generator, step, draw_lost_disks)
 
 
