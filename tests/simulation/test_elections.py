@@ -1,6 +1,7 @@
 """What survives an election that one of the two coordinators has missed."""
 
 import pytest
+from msgspec.structs import replace
 
 from simulation.deferral_schedules import hold_commits
 from simulation.scenario import SERVER_NAMES
@@ -84,5 +85,24 @@ def test_restarted_banks_elect_a_current_standby(name, point):
         run.wait_until(lambda: point in points)
         run.lose_node(name)
         for node in run.world.silos:
+            run.restart_node(node.name)
+        run.advance_by(3)
+
+
+@pytest.mark.parametrize("names", [SERVER_NAMES, SERVER_NAMES[::-1]], ids=str)
+def test_restarted_banks_vote_if_the_other_server_continues_without_its_standby(names):
+    """Only that server's own consortium file has lost the standby."""
+    sole_name, lost_name = names
+    with start_run() as run:
+        begin_training(run)
+        world, consortium = run.world, run.world.consortium
+        run.lose_node(f"{sole_name}.1")
+        server = replace(getattr(consortium, sole_name), standby=None)
+        world.consortium = replace(consortium, **{sole_name: server})
+        run.restart_node(sole_name)
+        run.advance_by(3)
+        world.consortium = consortium
+        run.lose_node(lost_name)
+        for node in world.silos:
             run.restart_node(node.name)
         run.advance_by(3)

@@ -46,6 +46,11 @@ class CoordinatorFinder:
         """Return that of the coordinator at `address`, or else that of a sole coordinator."""
         return self._roles.get(self.address, CoordinatorRole())
 
+    def has_sole_coordinator(self) -> bool:
+        """A server can remove its standby from its own consortium file, and from no other."""
+        numbers = [role.term_number for role in self._roles.values()]
+        return self._server.standby is None or None in numbers
+
     def find_record_count(self) -> int | None:
         """Return the active coordinator's, as of some time after this node's start."""
         counts = (role.record_count for role in self._roles.values())

@@ -39,7 +39,6 @@ class Voter:
         self._heads = heads
         self._finders = finders
         self._other_index = 1 - server_index
-        self._has_other_standby = options.consortium.servers[self._other_index].standby is not None
 
     def update_vote(self, role: CoordinatorRole) -> Vote:
         """Return the vote, which is durable. On a full disk, it stays the previous one."""
@@ -73,7 +72,8 @@ class Voter:
         So a silo that has not caught up compares the candidate with the other server, which can be
         one record ahead. If that has no standby, its sole coordinator has every record.
         """
-        if self._heads.has_accepted_record or not self._has_other_standby:
+        other_finder = self._finders[self._other_index]
+        if self._heads.has_accepted_record or other_finder.has_sole_coordinator():
             return True
-        other_count = self._finders[self._other_index].find_record_count()
+        other_count = other_finder.find_record_count()
         return other_count is not None and other_count <= record_count + 1
