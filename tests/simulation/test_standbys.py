@@ -183,7 +183,8 @@ def test_elected_coordinator_recovers_from_an_empty_disk_without_its_replica(nam
 
 
 def test_bank_remembers_its_vote_after_a_restart():
-    with start_run() as run:
+    """The orchestrator has no standby, so a restarted bank could vote without awaiting its role."""
+    with start_run(standby_names=("helper",)) as run:
         begin_training(run)
         run.lose_node("helper/worker-0", "pause")  # No head then tells the two candidates apart.
         run.expect_stall(1)
@@ -196,7 +197,7 @@ def test_bank_remembers_its_vote_after_a_restart():
             run.replace_disk(name, run.nodes[name].get_image())
         heal_links()
         run.run_for(2)
-        assert run.get_active_names() == sorted(SERVER_NAMES)
+        assert run.get_active_names() == ["helper"]
 
 
 def lose_votes_after_election(disk, is_result_known):
