@@ -106,7 +106,7 @@ causes finding 7. It does not.
 10. The `deferral` failure is probably the checker's misreading. A silo gave 3.75 times its average, and
     `job-file.md` says that it may "add" 3 times. The checker bounds the total. The document's 75% figure
     follows only if the bound is on rows above the schedule, which reached 2.61 times the average.
-    The check is unchanged, because its correction is less strict and needs a reviewer.
+    The check is unchanged, because its correction is less strict and needs an independent review.
 11. **`check --with` predicts 36% to 41% too little**; see below.
 
 ### The deployment guide, as a new user

@@ -86,7 +86,7 @@ Seed 1141 of the unchanged simulation failed, although it passes at commit d2571
 confirmed record 0 and was killed before anyone reported it. The injector then destroyed both copies,
 and later restored a backup that had the record. That is a fork, and both servers halted as designed.
 The injector now drops a backup whose confirmed records contradict a reported one. With that and the
-two tightened rules, seeds 0 to 3,999 pass and the planted bugs are still detected. The reviewer made
+two tightened rules, seeds 0 to 3,999 pass and the planted bugs are still detected. The reviewing model made
 these three changes, so this review does not check them independently.
 
 ## Fuzzing

@@ -27,7 +27,7 @@ Steps per minute, in the order in which they ran. The machines were not selected
 | B | `mixed`, Adam | 8221104 | 197, 197, 192 | 76, 71, 88 | 2.59 | 1.8 |
 | B | `continental` | ea55ac8 | 83, 70, 58 | 39, 39, 38 | 1.78 | 1.3 |
 
-docs/performance.md has the other profiles and the gaps. The commits on B and 13c036a have narrow sums. B was borrowed to time them, because the rates of A's last round
+docs/performance.md has the other profiles and the gaps. The commits on B and 13c036a have narrow sums. B was started to time them, because the rates of A's last round
 of `continental` were lost: the file was not copied before the machines were returned. Two pairs cannot show the gain of narrow sums alone.
 
 **`regional` misses its ratio, and `constrained` is slower (0.92).** The first guess was a regression from membership. But e955f4b, whose data path had made 1.22 times 0.2.0 on

@@ -1,6 +1,6 @@
 # Reading the code before 0.3.0
 
-A tester who did not write the code read what stands behind the [promises](../docs/promises.md) for the features that had only been tested apart.
+A model that did not write the code read what stands behind the [promises](../docs/promises.md) for the features that had only been tested apart.
 Each suspicion became a scripted simulation. Reading found every fault below, and random schedules found none.
 
 | Fault | Effect | Entry |

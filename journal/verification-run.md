@@ -75,7 +75,7 @@ The main job has no validation, and hid it. The metrics now keep their JSON type
 
 ## Independent review of the tags
 
-A reviewer who had not written them derived the bound again, and found the construction sound. For an error E in the words and D in the tag, a bank accepts if
+A model that had not written them derived the bound again, and found the construction sound. For an error E in the words and D in the tag, a bank accepts if
 (A E) C = D. The pads hide A and C completely. A E is zero with probability at most 2^-64, and otherwise each of C's 64 columns matches with probability at most 1/2.
 
 | Attack | Why it fails |

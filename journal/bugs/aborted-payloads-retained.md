@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `scale` test.
+**Found by.** An independent test.
 
 **Symptom.** Each abort left a whole server state in both coordinators' memory and on their disks: 620 MB in
 place of 180 MB after 12 restarts of a bank, at 1 million parameters.

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `numerics` test.
+**Found by.** An independent test.
 
 **Symptom.** 6bd944d released a 2c5c32f run without the one bank that had upper-case UUIDs. The digest was right, and scores
 were off by up to 0.70.

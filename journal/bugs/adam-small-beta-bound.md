@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `numerics` test.
+**Found by.** An independent test.
 
 **Symptom.** With `betas = [0.1, 0.02]`, a step was 0.0035 `lr` off, against a bound of 0.001. `[0, 0.99999]` and an `lr`
 below 5e-7 could exceed the bound too.

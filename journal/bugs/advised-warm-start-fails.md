@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `resolution` test.
+**Found by.** An independent test.
 
 **Symptom.** With the advised lower `lr`, the new run was refused, or ended with a range error in its first step.
 

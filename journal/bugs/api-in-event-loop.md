@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `review` test.
+**Found by.** An independent test.
 
 **Symptom.** `train_reference` and `verify_run` raised RuntimeError, as they would in Jupyter.
 

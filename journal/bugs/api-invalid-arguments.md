@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `models` and `review` tests.
+**Found by.** Two independent tests.
 
 **Symptom.** `replica_count=0` waited forever, `steps=-1` trained all steps but the last, and a file in place of a
 directory raised FileExistsError.

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `clients` test.
+**Found by.** An independent test.
 
 **Symptom.** `generate_data(row_count=1e4)` and a float `worker_count` raised TypeError. `train_reference(steps=2.5)`
 trained 3 steps.

@@ -4,7 +4,7 @@
 
 **Status in 0.2.0.** Fixed for concurrent API calls. Open for the caller's own PyTorch work in another thread.
 
-**Found by.** The independent `numerics` test.
+**Found by.** An independent test.
 
 **Symptom.** Of 400 calls of `predict_file` in three threads, about 5 gave wrong scores and 180 a false refusal. The
 default dtype stayed float64.

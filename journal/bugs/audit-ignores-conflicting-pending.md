@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `recovery` test.
+**Found by.** An independent test.
 
 **Symptom.** The audit passed although only one server held the last record.
 

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `storage` test.
+**Found by.** An independent test.
 
 **Symptom.** "Audit passed." although neither server held a record.
 

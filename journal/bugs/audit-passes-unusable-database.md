@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `operator` test.
+**Found by.** An independent test.
 
 **Symptom.** `audit` passed the directory. After the other server's disk was lost, this one set its chain aside, and the
 run was lost.

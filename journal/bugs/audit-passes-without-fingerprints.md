@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `durability` test.
+**Found by.** An independent test.
 
 **Symptom.** After a cleanup of `*.log`, it printed "0 seed fingerprints" and passed.
 

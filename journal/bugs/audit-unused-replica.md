@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `upgrades` test.
+**Found by.** An independent test.
 
 **Symptom.** A local `mse` run ended while a spare replica still scanned its file. The audit then reported that this replica's
 directory `has no chain, silo head or fingerprint log`.

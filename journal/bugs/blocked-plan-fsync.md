@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `records` test.
+**Found by.** An independent test.
 
 **Symptom.** While one bank was deferred, fsync blocked at another bank's serving replica. No step committed, although
 that bank had a healthy replica and could also be deferred. Each retry after `no progress` selected the same replica.

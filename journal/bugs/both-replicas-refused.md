@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `recovery` test. A bank that corrects its file before the setup was a lead from
+**Found by.** An independent test. A bank that corrects its file before the setup was a lead from
 the same test, and was confirmed.
 
 **Symptom.** Two replicas with different data could both exit, and were refused on every restart, although no

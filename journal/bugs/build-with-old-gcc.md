@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `review` test.
+**Found by.** An independent test.
 
 **Symptom.** `vector.h` failed to compile.
 

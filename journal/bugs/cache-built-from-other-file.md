@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `banks` test.
+**Found by.** An independent test.
 
 **Symptom.** A link was switched to another version of a table during the second pass, and then back. The bank trained
 on the other version and exited with 0.

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `banks` test.
+**Found by.** An independent test.
 
 **Symptom.** After `chmod` on the data file, damage to the row cache ended the silo with status 2: "the file changed
 while it was in use".

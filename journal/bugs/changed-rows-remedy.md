@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** A lead of the independent `scoring` test.
+**Found by.** A lead of an independent test.
 
 **Symptom.** After a refusal for the row fingerprint, the same run directory refused the restored data too.
 

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `runbook` test.
+**Found by.** An independent test.
 
 **Symptom.** For an emptied silo of an upgraded run, `check` advised a lower `weight_limit` or `validation_fraction = 0`. Both change the
 job hash. The silo itself rejoined.

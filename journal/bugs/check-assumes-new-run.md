@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** A lead of the independent `scoring` test.
+**Found by.** A lead of an independent test.
 
 **Symptom.** `check` failed on cells that only a new run refuses.
 

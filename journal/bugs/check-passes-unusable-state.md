@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** A lead of the independent `runbook` test.
+**Found by.** A lead of an independent test.
 
 **Symptom.** `check --offline` passed a server with a regenerated identity, and one whose database has another format.
 It passed a bank's changed data before the first export, and a change that an older setup version would not read.

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `manual` review.
+**Found by.** An independent review of the manual.
 
 **Symptom.** It reported a commit without a bank after a coordinator's restart, although that bank was deferred. It also
 rejected `rewound-releases.v1`.

@@ -2,7 +2,7 @@
 
 **Status.** Fixed by [the run table](../run-table.md). The text below describes release 0.2.0.
 
-**Found by.** The independent `consents` test.
+**Found by.** An independent test.
 
 **Symptom.** With the helper's clock 10 minutes behind, a run's first rewind halted after every party had approved, and
 again after they repeated that. With the helper's clock a day ahead at one rewind, a second rewind halted although all

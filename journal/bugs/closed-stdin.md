@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `operations` test.
+**Found by.** An independent test.
 
 **Symptom.** With `<&-`, each node ended with SIGABRT, and a silo restarted its child 342 times in 40 s.
 

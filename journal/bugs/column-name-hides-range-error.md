@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `recovery` test.
+**Found by.** An independent test.
 
 **Symptom.** A range error that named such a column closed the bank's connection as a malformed
 frame. No node exited.

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `scoring` test, in an unreleased fix.
+**Found by.** An independent test, in an unreleased fix.
 
 **Symptom.** In a TSV file, a row scored 0.942 if another row's amount had a fraction, and otherwise 0.174. `3,7` was
 then refused.

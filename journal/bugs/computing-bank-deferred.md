@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `scale` test.
+**Found by.** An independent test.
 
 **Symptom.** With a batch of 16,384 rows and large server layers, the largest bank was deferred without any fault.
 

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `models` test.
+**Found by.** An independent test.
 
 **Symptom.** One of two `predict` commands with the same `--output` reported 1,500,000 scores for a file of about
 42,000.

@@ -4,7 +4,7 @@
 
 **Status in 0.2.0.** Open. It came with the fix in [module-nonlinear-backward.md](module-nonlinear-backward.md).
 
-**Found by.** The independent `chunks` test.
+**Found by.** An independent test.
 
 **Symptom.** With PyTorch 2.5.0, a new run of such a module halts and a stored one does not resume. 2.13 works, and the
 versions between are untested.

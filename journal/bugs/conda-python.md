@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `operations` and `review` tests.
+**Found by.** Two independent tests.
 
 **Symptom.** Silos exited with an internal `AttributeError`, and `reference` used one process.
 

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `approvals` test.
+**Found by.** An independent test.
 
 **Symptom.** A replica with a rewound model missed the release of the job's last step. It was refused, even when every
 bank connected with consent, as the error advised.

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `banks` test.
+**Found by.** An independent test.
 
 **Symptom.** The halt advised `--steps` with the released step, which was below the committed one. With the
 committed step, the run halted again.

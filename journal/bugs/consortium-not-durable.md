@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `power` test.
+**Found by.** An independent test.
 
 **Symptom.** An emulated power loss brought back the earlier file, with a dropped certificate. `synth` lost all its
 files.

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `inputs` test.
+**Found by.** An independent test.
 
 **Symptom.** A column of zeros beside banks with mean 0 and deviation 100 was not named.
 

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `numerics` test.
+**Found by.** An independent test.
 
 **Symptom.** The first row of an appended export, the last cell before Ctrl-Z, and cells padded with NUL got other
 categories.

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `copies` test.
+**Found by.** An independent test.
 
 **Symptom.** The coordinator and `check` exited with an internal error.
 

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `storage` test.
+**Found by.** An independent test.
 
 **Symptom.** After a flipped exponent bit, `audit` passed and `log` failed with an internal error.
 

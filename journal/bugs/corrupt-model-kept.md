@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `storage`, `history`, `recovery` and `models` tests.
+**Found by.** Four independent tests.
 
 **Symptom.** A finished silo kept a corrupt model. `local` copied it, or an older one, over the run's model
 and printed the right digest.

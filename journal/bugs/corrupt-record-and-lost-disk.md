@@ -15,7 +15,7 @@ with a recorded gap was rejected, because `verify` and `audit` could never pass 
 first: no session ended, so the database stayed corrupt. Two lost records of one stripe
 still need the other server or a backup.
 
-The independent `parity` test showed that a database under 1 MiB was still set aside for one corrupt page, because
+An independent test showed that a database under 1 MiB was still set aside for one corrupt page, because
 SQLite's integrity check also ran when it was opened as damaged.
 
 Start-up now adds parity that is corrupt or that an earlier release never wrote. The guess that this would slow down

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** A lead of the independent `modules` test.
+**Found by.** A lead of an independent test.
 
 **Symptom.** A module that records each call in a list was refused with an IndexError. 6bd944d trained it.
 

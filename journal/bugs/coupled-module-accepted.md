@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `arithmetic` and `models` tests.
+**Found by.** Two independent tests.
 
 **Symptom.** Attention across rows behind a gate that starts at 0 trained without an error. The weights ended 8.8% of
 their movement away from PyTorch's.

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `history` and `banks` tests.
+**Found by.** Two independent tests.
 
 **Symptom.** A silo that stopped between sending its term and applying the validation logged empty `own`
 metrics.

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `retries` test.
+**Found by.** An independent test.
 
 **Symptom.** A silo was killed between its writes of `model.safetensors` and `release.v1`. After its restart,
 `model-before-rewind-STEP.safetensors` had the new model. Without a rewind, the same kill created such a file.

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `inputs` test.
+**Found by.** An independent test.
 
 **Symptom.** One row with a two-line category scored 0.507 instead of 0.903 after an undeclared cell was edited, and the
 run refused to resume.

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `numerics` test.
+**Found by.** An independent test.
 
 **Symptom.** Recall was too low by up to 0.17 for a confident model.
 

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `connectors` test.
+**Found by.** An independent test.
 
 **Symptom.** R's bare `NA` for null was scored as the listed value `NA`. A quoted cell with a space and inner quotes was
 unquoted twice. With one input column after an unnamed index, a tab-separated file's whole lines were hashed.

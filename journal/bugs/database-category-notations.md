@@ -3,7 +3,7 @@
 **Status.** Fixed.
 
 **Found by.** An independent test with 227 files of 19 kinds of column from PostgreSQL 15, SQLite, DuckDB, pandas and
-Polars. The spreadsheet, mainframe and SQL Server notations, and `b'007'`, were typed by hand.
+Polars. The spreadsheet, mainframe and SQL Server notations, and `b'007'`, were written as literals.
 
 **Symptom.** These got different hashed categories without a message:
 

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `banks` test.
+**Found by.** An independent test.
 
 **Symptom.** With 33 banks, one bank's refused connection to a worker that it only dealt for stopped a `defer` run.
 

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `inputs` test.
+**Found by.** An independent test.
 
 **Symptom.** `5411,0` in a semicolon file whose numeric columns held only integers was hashed as text, and 568 of 600
 scores changed.

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `inputs` test.
+**Found by.** An independent test.
 
 **Symptom.** `1.500` after U+2212 or before a no-break space was read as 1.5, although it is ambiguous. A first
 `"1500,5"` after 2 MiB of a comma-separated file was refused.

@@ -2,7 +2,7 @@
 
 **Status.** Fixed. It came with the fix in [rewound-release-lost-on-full-disk.md](rewound-release-lost-on-full-disk.md).
 
-**Found by.** The independent `resends` test.
+**Found by.** An independent test.
 
 **Symptom.** The orchestrator halted with "The servers lack record" while the helper's disk was full, and restarted from a
 newer backup. Once the helper had space, every node exited with the old error, which advised a rewind.

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `connectors` test.
+**Found by.** An independent test.
 
 **Symptom.** With a Delta table partitioned by bank as the data directory, each bank also trained on its deleted rows.
 

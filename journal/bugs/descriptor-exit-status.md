@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `operations` test.
+**Found by.** An independent test.
 
 **Symptom.** Under a low `ulimit -n`, nodes exited with 1 or 2 in place of 75, once with the advice to restore an intact
 key.

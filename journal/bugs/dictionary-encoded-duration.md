@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `connectors` test.
+**Found by.** An independent test.
 
 **Symptom.** After pandas' `astype("category")` on a `Timedelta` column, scores were 0.02 off without an error.
 

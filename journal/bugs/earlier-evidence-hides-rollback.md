@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `durability` test.
+**Found by.** An independent test.
 
 **Symptom.** Two servers that were restored to step 10 passed beside their evidence file of step 50.
 

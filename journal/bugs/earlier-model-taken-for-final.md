@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `finals` test.
+**Found by.** An independent test.
 
 **Symptom.** A silo had finished under 6bd944d, and its backup of step 4 was copied over its files. After a kill during
 the replay, it exited with 0 and kept the model of step 4 in place of 8.

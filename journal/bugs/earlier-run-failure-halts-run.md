@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `durability` test.
+**Found by.** An independent test.
 
 **Symptom.** Every node reported a range error that the run never had, until all parties cleared it.
 

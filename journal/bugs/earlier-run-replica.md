@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `operations` test.
+**Found by.** An independent test.
 
 **Symptom.** A spare replica with an earlier run's data and state directory made every node exit with a false
 report of lost records.

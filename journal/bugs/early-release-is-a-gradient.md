@@ -4,7 +4,7 @@
 
 **Status in 0.2.0.** Open.
 
-**Found by.** The independent `hidden` test.
+**Found by.** An independent test.
 
 **Symptom.** In a job of 2,000 steps without consent, one bank put an extreme row into the second batch. The range error advised
 `--steps 1`, and the operators followed it. The difference between that model and the initial weights gave other banks' fraud rows

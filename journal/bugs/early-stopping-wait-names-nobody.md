@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The second independent `history` test.
+**Found by.** An independent test.
 
 **Symptom.** With every bank paused just after a validation, both coordinators said `training` and
 named nobody.

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `rewinds` test.
+**Found by.** An independent test.
 
 **Symptom.** The error advised a new run, although restoring the code resumed it.
 

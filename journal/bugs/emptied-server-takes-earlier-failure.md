@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `retries` test.
+**Found by.** An independent test.
 
 **Symptom.** The helper lost its disk while such a replica connected. Every node exited with a range error that the run
 never had.

@@ -5,7 +5,7 @@
 **Status in 0.2.0.** Fixed. Open for a server whose backup precedes the consent, where the error's remedy now works. It came with
 the fix in [second-model-through-replica.md](second-model-through-replica.md).
 
-**Found by.** The independent `consents` test.
+**Found by.** An independent test.
 
 **Symptom.** After a rewound release, every bank consented and received the job's final model. One silo then lost its disk.
 It exited with "keep that model" if it returned without `--allow-gradient-sharing`, or if the orchestrator had been restored

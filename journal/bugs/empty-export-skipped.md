@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `scoring` test, in an unreleased fix.
+**Found by.** An independent test, in an unreleased fix.
 
 **Symptom.** A directory with only `_SUCCESS` and `schema.yaml` was left out, and `local` exited with 0.
 

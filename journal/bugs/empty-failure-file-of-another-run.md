@@ -2,7 +2,7 @@
 
 **Status.** Fixed. It came with the fix in [failed-check-lost-on-full-disk.md](failed-check-lost-on-full-disk.md).
 
-**Found by.** The independent `resends` test.
+**Found by.** An independent test.
 
 **Symptom.** A run failed a range check while a bank's disk was full. A run of another job was restored in place, and ended
 with "a range check failed, and its file is corrupt". A restart of the failed run also replaced the servers' true reason.

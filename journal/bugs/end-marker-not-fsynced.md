@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `power` test.
+**Found by.** An independent test.
 
 **Symptom.** A node that was killed before the file's fsync restarted, exited with 0, lost power and then waited
 forever.

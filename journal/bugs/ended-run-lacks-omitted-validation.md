@@ -4,7 +4,7 @@
 
 **Status in 0.2.0.** Open.
 
-**Found by.** The independent `runbook` test.
+**Found by.** An independent test.
 
 **Symptom.** Step N was released without a bank. With every bank back and the same stop step, all nodes exit with 0, and `result.json`
 still has no `validation`.

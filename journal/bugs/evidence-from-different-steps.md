@@ -13,7 +13,7 @@ lack records if the other node's newest one committed after the server's evidenc
 chain then. Such a silo head is reported as not compared. Excusing every running server, or the earlier file, was
 rejected: both pass two restored servers that are waiting for their banks. The modification time of `head.v1` was
 rejected too, because a copy changes it.
-The first version also excused a head against the evidence of an earlier run, which the independent `restores` test found.
+The first version also excused a head against the evidence of an earlier run, which an independent test found.
 The head's setup record must now be the servers'.
 
 **Cost.** Evidence has version 3, and a head slot 9 more bytes. The comparison uses two hosts' clocks. A running,

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `consent` test.
+**Found by.** An independent test.
 
 **Symptom.** Under `defer`, with a bank down and a coordinator restarted, training stopped at the next multiple of
 `export_interval`.

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `recovery` test.
+**Found by.** An independent test.
 
 **Symptom.** A bank's model had the silo weights of step 0 and the server weights of step 30. Every node
 exited with 0.

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `preflight` test.
+**Found by.** An independent test.
 
 **Symptom.** `local` exited with 0 without that bank.
 

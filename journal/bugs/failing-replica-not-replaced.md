@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `banks` test.
+**Found by.** An independent test.
 
 **Symptom.** A replica without the memory for a validation was chosen 55 times in 25 s, beside a healthy standby.
 Neither the status nor the abort named it.

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `power` test.
+**Found by.** An independent test.
 
 **Symptom.** After a clean exit and an emulated power loss, all 618 fingerprints were gone, and `audit` passed.
 

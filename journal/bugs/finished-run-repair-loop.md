@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `durability` test.
+**Found by.** An independent test.
 
 **Symptom.** Hundreds of sessions were aborted, and a bank did not get its model.
 

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `runbook` test.
+**Found by.** An independent test.
 
 **Symptom.** 6bd944d released the last step of a 2c5c32f run without the bank that had categories like `1.50`. Repeating the release
 after the upgrade changed nothing: scores stayed off by up to 0.012, unlike those of an emptied silo. `verify` passed.

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `power` test.
+**Found by.** An independent test.
 
 **Symptom.** A bank that had finished step 60 lost power and was restarted. `status` and `report` then showed it as
 finished at step 0.

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `connectors` test.
+**Found by.** An independent test.
 
 **Symptom.** A per-row module with a float32 sigmoid was refused on 29 of 30 seeds, also with runs and models of 6bd944d, which refused
 it on 23. The verdict depended on the processor.

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `operator` test.
+**Found by.** An independent test.
 
 **Symptom.** A backup was copied into a directory that a range error had ended. Every node of the healthy run exited
 with that error.
@@ -12,8 +12,8 @@ with that error.
 **Fix.** It stores the hashes of the job and the setup record. A node and `check` ignore a file for which either is
 known to differ. `release.v1` deliberately outlives its chain, because a rewind must not allow a second release. Another
 run's therefore still counts at a bank without consent.
-The first version kept the ignored file, which counted again after the database was corrupted, as the independent
-`restores` test found. A node that knows its setup record now removes it.
+The first version kept the ignored file, which counted again after the database was corrupted, as an independent
+test found. A node that knows its setup record now removes it.
 
 **Cost.** None. A file of an earlier release counts for any run.
 

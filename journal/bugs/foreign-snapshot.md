@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `operator` test.
+**Found by.** An independent test.
 
 **Symptom.** A backup without snapshots was copied into a directory that had those of an earlier run. The bank trained
 with that run's column statistics. Every node exited with 0, and `audit` passed.

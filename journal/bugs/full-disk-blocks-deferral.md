@@ -2,7 +2,7 @@
 
 **Status.** Fixed. No release had it.
 
-**Found by.** The independent `restores` test.
+**Found by.** An independent test.
 
 **Symptom.** Under `defer`, no step committed in 15 s of one bank's pause while another bank's disk was full.
 

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `banks` test.
+**Found by.** An independent test.
 
 **Symptom.** A silo that could not store an export stopped the run, despite a replica or `defer`. Nobody was named.
 

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `storage` and `review` tests.
+**Found by.** Two independent tests.
 
 **Symptom.** The server exited with status 2 and "disk I/O error", so no supervisor restarted it.
 

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `recovery` test.
+**Found by.** An independent test.
 
 **Symptom.** Both servers exited with "Neither server has an intact copy of record 1", which was never corrupt.
 

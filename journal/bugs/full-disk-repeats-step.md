@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `records` test.
+**Found by.** An independent test.
 
 **Symptom.** A private job's release was interrupted after its validation, and training resumed with every bank's consent.
 A silo with a full disk exited with `The servers sent step 6 out of order`.

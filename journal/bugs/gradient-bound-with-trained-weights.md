@@ -2,7 +2,7 @@
 
 **Status.** Fixed: [the stated bound](../gradient-bound.md) now has the weights' norms.
 
-**Found by.** A lead of the independent `scoring` test, which the `mergers` test reproduced.
+**Found by.** A lead of an independent test, which another reproduced.
 
 **Symptom.** In 8 of 20 steps of one random job, a layer's gradient error was up to 1.6 times the bound in
 docs/numerics.md. Every update met the optimizer's bound.

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `resolution` test.
+**Found by.** An independent test.
 
 **Symptom.** A job that trained at scale 4 ended with a range error at 8 and 16, which advised a larger scale. Release
 0.1.0 trained it.

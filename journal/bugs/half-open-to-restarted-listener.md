@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The second independent `history` test.
+**Found by.** An independent test.
 
 **Symptom.** If the clients of a restarted coordinator or worker got no reset, the next commit took 5.3 to 6.0 s.
 

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `retries` test.
+**Found by.** An independent test.
 
 **Symptom.** After 3 of 20 kills, the detail was `attempts keep failing: bank-01 is disconnected`, or named another
 bank.

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The second independent `history` test.
+**Found by.** An independent test.
 
 **Symptom.** At an early end with `--steps`, one reset of the coordinators' connection left the
 helper in `finishing` forever, naming a worker that had exited with 0.

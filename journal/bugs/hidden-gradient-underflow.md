@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `resolution` test.
+**Found by.** An independent test.
 
 **Symptom.** From a trained model with 0.02% fraud, 8 steps at scale 256 left `server.0`'s update 22.5% from float64.
 The default scale gave 1.6%.

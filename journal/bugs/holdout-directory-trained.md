@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `inputs` test.
+**Found by.** An independent test.
 
 **Symptom.** `DATA/test/bank-a.parquet/part-00000.parquet` became the silo `test`, with exit status 0.
 

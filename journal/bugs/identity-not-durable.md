@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `power` test.
+**Found by.** An independent test.
 
 **Symptom.** An emulated power loss after `keygen` or `local` removed the storage key, and with it the run.
 

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `runbook` test.
+**Found by.** An independent test.
 
 **Symptom.** SIGINT in a node's first second printed a KeyboardInterrupt traceback.
 

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `markers` test. It was a regression of [an earlier fix](finished-silo-keeps-wrong-category-rules.md).
+**Found by.** An independent test. It was a regression of [an earlier fix](finished-silo-keeps-wrong-category-rules.md).
 
 **Symptom.** A finished 6bd944d silo was stopped on a full disk during its one replay after the upgrade. It then had no
 `result.json`, and stayed in `connecting` until both coordinators ran.

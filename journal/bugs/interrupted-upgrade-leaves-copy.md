@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `copies` test.
+**Found by.** An independent test.
 
 **Symptom.** `model-before-rewind-STEP.safetensors` remained although no rewind happened.
 

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `records` test.
+**Found by.** An independent test.
 
 **Symptom.** When fsync returned `EIO` at a bank without a replica, the next validation ended all nodes with `every attempt
 fails: unexpected StorageError`. That bank's standard error did not mention the I/O error.

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `inputs` test.
+**Found by.** An independent test.
 
 **Symptom.** `numeric = ["is_fraud "]` beside `label = "is_fraud"` gave a ROC AUC of 1.0 on random labels.
 

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `scale` test.
+**Found by.** An independent test.
 
 **Symptom.** With batches of 65,536 rows, 0.02% fraud and a trained model, a silo layer's update was 40% off after 8 steps.
 

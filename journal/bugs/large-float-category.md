@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `inputs` test.
+**Found by.** An independent test.
 
 **Symptom.** An 18-digit identifier stored as float64 gave `412345678901234496` from Parquet and `412345678901234500`
 from CSV.

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `history` test.
+**Found by.** An independent test.
 
 **Symptom.** The two coordinators alone never served a bank that had missed the export.
 

@@ -2,7 +2,7 @@
 
 **Status.** Fixed. It showed with [sub-bins](metric-tolerance.md), before their release.
 
-**Found by.** The independent `bins` test.
+**Found by.** An independent test.
 
 **Symptom.** With 6.4 Mbit/s at both replicas of the dealer, a run with two validations had 17 aborts with the reason `late` and took 132 s.
 Each retry moved to the other replica and repeated the upload.

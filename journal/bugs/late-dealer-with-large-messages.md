@@ -2,7 +2,7 @@
 
 **Status.** Fixed by [progress reports](../metric-bounds.md#slow-uplinks). The text below describes release 0.2.0.
 
-**Found by.** The independent `runbook` test.
+**Found by.** An independent test.
 
 **Symptom.** With both replicas of the dealer on one 2 Mbit/s uplink, a run had 6 aborts with the reason `late` and took 237 s.
 Without the second replica it took 40 s.
@@ -15,7 +15,7 @@ boundary, so the protocol is the same. The run now takes 40 s, and 72 s at 1 Mbi
 by calculation, the first two messages still exceed the timeout. Answering any partial message was rejected: a bank whose
 link has degraded would no longer be replaced or deferred in ordinary steps.
 
-At 0.25 to 0.5 Mbit/s, the independent `skews` test saw 3 of 6 runs unfinished after 18 minutes. With 3 classes, 2 Mbit/s still
+At 0.25 to 0.5 Mbit/s, an independent test saw 3 of 6 runs unfinished after 18 minutes. With 3 classes, 2 Mbit/s still
 gave 6 aborts. A trace showed that the retry delay does double, but that attempts grow from 6 s to 60 s, presumably behind the aborted
 attempts' queued material. Removing that material from the send queues was not attempted.
 

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `models` test.
+**Found by.** An independent test.
 
 **Symptom.** A process pool that was created during training kept the run `finishing` and locked, and kept the nodes
 alive after SIGKILL.

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `inputs` test.
+**Found by.** An independent test.
 
 **Symptom.** `hash` accepted the job, and `local` ended with an internal `OverflowError`.
 

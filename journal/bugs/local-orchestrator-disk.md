@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `storage` and `models` tests.
+**Found by.** Two independent tests.
 
 **Symptom.** Each invocation exited with status 2 at once, although the helper had every record.
 

@@ -12,7 +12,7 @@ step. The consent rule counted only silo weights and `export_interval`.
 
 **Fix.** At first, every job needed `--allow-gradient-sharing`. Now the servers compute the [loss](../loss-on-shares.md) and the
 [validation](validation-logits.md) on shares, with the same integers, and a bank receives no word for its rows. A job that still
-sends logits needs the option. The independent `secrecy` test found that a bank's memory estimate lacked the loss's material, which it now counts.
+sends logits needs the option. An independent test found that a bank's memory estimate lacked the loss's material, which it now counts.
 
 **Cost.** Such jobs take 1.6 to 15 times as long per step on one machine, and 100 to 1,000 more rounds between the servers, even if every
 bank consents. A run that an earlier release began has already given the banks the logits of its earlier steps.

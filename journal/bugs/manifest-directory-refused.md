@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `upgrades` test.
+**Found by.** An independent test.
 
 **Symptom.** `data/etl/` with a script and a manifest was refused as a table without part files.
 

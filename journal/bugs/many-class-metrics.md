@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `scale` test.
+**Found by.** An independent test.
 
 **Symptom.** With 4,096 classes, a ROC AUC of 0.952 was reported as 0.518. With 100, average precision was off by 0.01.
 

@@ -2,13 +2,13 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `layers` test.
+**Found by.** An independent test.
 
 **Symptom.** `predict` wrote NaN and exited with 0, while the ONNX file gave a number.
 
 **Cause.** PyTorch 2.4 computes NaN for such a row. The export follows later versions.
 
-**Fix.** The `torch` extra requires 2.5, on which the independent `chunks` test found equal scores.
+**Fix.** The `torch` extra requires 2.5, on which an independent test found equal scores.
 
 **Cost.** PyTorch 2.4 is no longer supported.
 

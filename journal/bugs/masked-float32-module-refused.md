@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `modules` test.
+**Found by.** An independent test.
 
 **Symptom.** A module with `hidden[mask] = silu(expert(x[mask]).float())` was refused, also by `predict` of a model of 6bd944d.
 

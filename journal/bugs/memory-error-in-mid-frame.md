@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `operations` test, as a lead. The sender's case was found while
+**Found by.** An independent test, as a lead. The sender's case was found while
 looking for the same mistake.
 
 **Symptom.** After a `MemoryError` in the frame decoder, the node exited with status 1 and "report

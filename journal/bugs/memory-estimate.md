@@ -15,7 +15,7 @@ as fit with twice their estimate, and refuses a `--processes` that does not fit.
 stays below the peak. The peak depends on timing and on up to 256 MB that the allocator retains, so an upper bound would
 refuse jobs that fit.
 
-The independent `defaults` test measured a worker at 2.1 GB against 0.52 GB, with 14 banks and batch 65,536. The estimate
+An independent test measured a worker at 2.1 GB against 0.52 GB, with 14 banks and batch 65,536. The estimate
 counts one silo's window of rows. Counting every silo's would refuse jobs that fit where one bank holds most rows, and a
 worker does not know the row counts when it starts.
 

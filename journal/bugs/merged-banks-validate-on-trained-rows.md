@@ -4,7 +4,7 @@
 
 **Status in 0.2.0.** Fixed. At an unchanged total row count, a false refusal and a holdout from 6bd944d are open.
 
-**Found by.** The independent `exports` test.
+**Found by.** An independent test.
 
 **Symptom.** After a merger that dropped a row, 140 of 424 validation rows had been trained on. Unrelated banks were refused
 if their row counts happened to suit a merger or a split.
@@ -16,11 +16,11 @@ count gets no held-out rows, and a warning. If a departed bank is also unpaired,
 all those rows, so the model file also removes the holdout of
 each absent bank. A run in which no bank has a holdout is refused. Setup version 5 selects this, so stored runs keep their split.
 
-The independent `mergers` test then found that a new run inherited the holdout that an earlier release had drawn for a merged bank:
+An independent test then found that a new run inherited the holdout that an earlier release had drawn for a merged bank:
 151 of 380 rows were trained ones. Such a file does not say who joined after whom, so `remove_unreliable_holdouts` keeps a holdout
 only for banks that joined together with all departed ones. That also refuses an old chain in which a bank joined and left again.
 The first version missed a merged bank's return, and 6bd944d's mergers with an unchanged total, which no fingerprint had confirmed.
-If such a run moved rows and no name left, its file equals that of a first run, so the `markers` test's 234 of 378 trained rows
+If such a run moved rows and no name left, its file equals that of a first run, so another test's 234 of 378 trained rows
 remain: `test_holdout_of_a_row_transfer_in_release_0_1_0_is_not_inherited` is expected to fail.
 
 **Still open.** New banks that restore the earlier total and every other bank's offset count as the earlier table under another

@@ -2,7 +2,7 @@
 
 **Status.** The tolerance is replaced by [bounds and exact final metrics per bank](../metric-bounds.md). The text below describes release 0.2.0.
 
-**Found by.** The independent `models` test, and the measurements of the validation metrics.
+**Found by.** An independent test, and the measurements of the validation metrics.
 
 **Symptom.** With 8,000 rows of which 2% are positive, recall is off by up to 0.013 against a stated 0.003. At a logit
 deviation of 0.05, average precision is off by up to 0.05, and early stopping can read it: one test job stopped at step 3 instead of 12.

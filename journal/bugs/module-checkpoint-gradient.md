@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `models` test.
+**Found by.** An independent test.
 
 **Symptom.** A module with `torch.utils.checkpoint` ended 29% of its movement away from PyTorch. One that kept a
 parameter in a list was off by 6.5%.

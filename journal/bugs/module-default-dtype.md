@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `models` test.
+**Found by.** An independent test.
 
 **Symptom.** `torch.zeros` in `forward` passed the probe, and then every attempt failed with a RuntimeError. So did a
 module without a gradient.

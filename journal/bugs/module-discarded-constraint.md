@@ -4,7 +4,7 @@
 
 **Status in 0.2.0.** Fixed, by a refusal. Open for a constraint that the probe does not trigger.
 
-**Found by.** The independent `scoring` test.
+**Found by.** An independent test.
 
 **Symptom.** With `nn.Embedding(max_norm=1)`, `weight.data = renorm(...)` or `weight.data.clamp_`, training exited with 0.
 Its weights differed from PyTorch's by 1.5% to 93% of their movement after 20 steps.
@@ -14,7 +14,7 @@ Its weights differed from PyTorch's by 1.5% to 93% of their movement after 20 st
 **Fix.** From setup version 5, a new run is refused if discarding the change alters the next step's weights. The probe
 offsets the weights by 1 and by 16 in both directions, because a constraint is often inactive at first. A linear projection,
 such as `weight.data *= mask`, gives PyTorch's scores and is accepted; the model file has the weights before the projection.
-The independent `hooks` test then showed that pruning, quantization and a training-only mask passed, with score errors up
+An independent test then showed that pruning, quantization and a training-only mask passed, with score errors up
 to 0.73. The probe now also uses small and irregular weights, and compares evaluation outputs after one gradient step.
 Stored runs and models are not refused. Keeping the change was not attempted: an `Embedding` renormalizes only the indexes
 in its input, which differ between silos.

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `connectors` test.
+**Found by.** An independent test.
 
 **Symptom.** A module stored a function of its weights at its first evaluation call, and cleared it in `train(True)`. It trained and
 validated correctly, but `predict` and ONNX were 0.21 from PyTorch's scores.

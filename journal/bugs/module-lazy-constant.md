@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `clients` test.
+**Found by.** An independent test.
 
 **Symptom.** A model and a run of 6bd944d were refused with `computes other values`, although the module was unchanged.
 

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `consent` test.
+**Found by.** An independent test.
 
 **Symptom.** One failed allocation in a bank's module was stored as a failed check, which every party had to clear.
 

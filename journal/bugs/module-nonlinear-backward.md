@@ -4,7 +4,7 @@
 
 **Status in 0.2.0.** Fixed. Open for a hook that the probe does not trigger.
 
-**Found by.** The independent `scoring` test.
+**Found by.** An independent test.
 
 **Symptom.** With a hook that clamps an activation's gradient, or an `autograd.Function` that adds an L1 penalty, the weights
 differed from PyTorch's by 60% and 76% of their movement after 20 steps.
@@ -16,7 +16,7 @@ training divides the gradient by `batch_size` before the module's backward pass,
 their arithmetic, and so do stored runs. A new run is refused if the scaled pass is not a sum over rows, as with a small
 weight decay in a parameter's hook, which each chunk would add again.
 
-The independent `hooks` test then showed that a penalty on activations above 3 was missed (weight error 6.7%). The probe
+An independent test then showed that a penalty on activations above 3 was missed (weight error 6.7%). The probe
 now also passes a zero gradient, with inputs up to 128. Scaling every module was rejected: it is not bit-exact unless
 `batch_size` is a power of two, and never in float16.
 

@@ -2,7 +2,7 @@
 
 **Status.** Fixed. No release had this bug.
 
-**Found by.** The independent `hooks` test.
+**Found by.** An independent test.
 
 **Symptom.** `torch.cond` and `torch.compile(fullgraph=True)` ended in an internal error, also when a stored run resumed.
 A module that iterates until convergence hung at start-up. An equilibrium layer was refused as not additive.

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `arithmetic` test.
+**Found by.** An independent test.
 
 **Symptom.** Two outliers ended the run in a bank of 4 rows, and trained in a bank of 2,048.
 

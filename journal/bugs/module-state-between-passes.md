@@ -4,7 +4,7 @@
 
 **Status in 0.2.0.** Fixed. Open for a hook that is inactive on the probe's inputs, which gave an error of 1.2%.
 
-**Found by.** The independent `layers` test.
+**Found by.** An independent test.
 
 **Symptom.** With a hook that reads a tensor which `forward` stored on the module, the weights were 11% from PyTorch's,
 and `verify` failed. Unequal chunks, or a mask that `forward` applies to a parameter under `no_grad`, ended the run
@@ -15,7 +15,7 @@ a nonlinear hook. No probe used that order.
 
 **Fix.** A probe now does. If its gradients differ or it raises, each backward pass first repeats its forward pass,
 under one lock. That gives the same bits wherever the old order was right, so it applies to stored runs too.
-The first version hung on an equilibrium layer, as the independent `chunks` test found, so that backward pass has an operator limit.
+The first version hung on an equilibrium layer, as an independent test found, so that backward pass has an operator limit.
 It also missed a branch behind a factor that starts at 0, so the weights have noise.
 
 **Cost.** Seven passes of 16 rows before a process's first step, and a second forward pass for such modules.

@@ -4,7 +4,7 @@
 
 **Status in 0.2.0.** Fixed, by a refusal. Open for a hook that the probe does not trigger.
 
-**Found by.** The independent `hooks` test.
+**Found by.** An independent test.
 
 **Symptom.** With a clamp in `register_post_accumulate_grad_hook`, or a gradient reversal that starts after a number of calls,
 training exited with 0. The weights differed from PyTorch's by 56% and 163% of their movement after 20 steps.

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `scoring` test, in an unreleased fix.
+**Found by.** An independent test, in an unreleased fix.
 
 **Symptom.** A module that assigns `weight.data` in `forward` ended 0.537 away from its equivalent. One that calls
 `weight.data.clamp_` was refused, also in a stored run.

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `upgrades` test.
+**Found by.** An independent test.
 
 **Symptom.** Release 0.1.0 began an `mse` run on data that only a new run refuses. After the upgrade, a silo that had lost its
 state directory exited with that refusal, and the run waited for it. With `bce`, it rejoined.

@@ -4,7 +4,7 @@
 
 **Status in 0.2.0.** Open if the total row count stays the same. [Fixed](merged-banks-validate-on-trained-rows.md) otherwise.
 
-**Found by.** A lead of the independent `scoring` test.
+**Found by.** A lead of an independent test.
 
 **Symptom.** With `validation_fraction`, a warm start is refused if two new banks together have exactly a departed
 bank's row count, or the reverse.

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `numerics` test.
+**Found by.** An independent test.
 
 **Symptom.** Parts under `channel=web/` that also stored a null `channel` were scored as null.
 

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** A lead of the independent `scoring` test.
+**Found by.** A lead of an independent test.
 
 **Symptom.** The year 2024 was read as 54, whereas a CSV file gives 2024.
 

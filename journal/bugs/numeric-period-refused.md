@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `upgrades` test.
+**Found by.** An independent test.
 
 **Symptom.** A monthly pandas period got advice on thousands separators. The changelog omitted this refusal, and those of weekly periods and
 of an unquoted listed `NA`.

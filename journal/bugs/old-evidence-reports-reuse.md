@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `upgrades` test.
+**Found by.** An independent test.
 
 **Symptom.** `audit` gave 44 `randomness` findings for a healthy run.
 

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `storage` test.
+**Found by.** An independent test.
 
 **Symptom.** With `values = ["0", "1", "2.5"]` and cells `2.50`, a 2c5c32f model's scores moved by up to 0.29 under 6bd944d.
 

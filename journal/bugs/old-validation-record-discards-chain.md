@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `operator` test.
+**Found by.** An independent test.
 
 **Symptom.** The helper had 60 steps and one corrupt validation record, and the orchestrator a backup of step 20 with
 that record intact. The run fell back to step 20.

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `review` test.
+**Found by.** An independent test.
 
 **Symptom.** With msgspec 0.19 or 0.20, a flipped bit in a record ended the server with an internal error.
 

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `exports` test.
+**Found by.** An independent test.
 
 **Symptom.** After `export_model`, the same process's `torch.onnx.export` ignored its own symbolic function for
 `scaled_dot_product_attention` at opset 20.

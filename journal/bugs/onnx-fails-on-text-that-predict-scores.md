@@ -2,7 +2,7 @@
 
 **Status.** Fixed. Under [category version 4](../category-version-4.md), the graph folds text. An earlier model's graph marks only that row.
 
-**Found by.** The independent `clients` test.
+**Found by.** An independent test.
 
 **Symptom.** With "." among the listed values, a null failed the call. So does "5999." beside listed numbers, or "Groß"
 beside "Grosshandel".

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `scoring` test, in an unreleased fix.
+**Found by.** An independent test, in an unreleased fix.
 
 **Symptom.** An unlisted Greek, Thai or Japanese text failed the call as resembling a listed value.
 

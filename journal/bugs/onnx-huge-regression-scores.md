@@ -4,7 +4,7 @@
 
 **Status in 0.2.0.** Open.
 
-**Found by.** A lead from the module sweep of the independent `graphs` and `exports` tests.
+**Found by.** A lead from the module sweep of two independent tests.
 
 **Symptom.** With features up to 7,000, an `mse` cross network of depth 4 scores -1.9e17, and ONNX differs from `predict` by 64: two
 units in the last place. On rows outside the stated 1e-5, the relative error was at most 2.3e-14.

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `graphs` test.
+**Found by.** An independent test.
 
 **Symptom.** Scores were 0.036 off in 1.20.1, or the call failed. 1.32 was right.
 

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `models` test.
+**Found by.** An independent test.
 
 **Symptom.** A tensor in a plain attribute, which the refusal of buffers advises, gave a dtype error.
 

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `clients` and `graphs` tests.
+**Found by.** Two independent tests.
 
 **Symptom.** `atan2` of two nulls and attention with every key masked gave NaN. `atan2` of one null and `topk` of equal inputs moved scores by up to 0.04.
 

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `connectors` test.
+**Found by.** An independent test.
 
 **Symptom.** With `target_std = 100`, scores near 1,000 differ from `predict` by 6e-5, where 1e-5 was stated.
 

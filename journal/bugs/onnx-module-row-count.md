@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `modules` test found the first case. The second showed while its modules were rerun.
+**Found by.** An independent test found the first case. The second showed while its modules were rerun.
 
 **Symptom.** The export of a module that ends in a bare `squeeze()` was refused, although 6bd944d exported it. For zero rows, the graphs of 11 of 103
 modules failed in ONNX Runtime 1.20, as 6bd944d's did. Five of them, such as an LSTM, ended the process with SIGABRT or SIGFPE.

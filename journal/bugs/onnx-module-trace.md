@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `models` test.
+**Found by.** An independent test.
 
 **Symptom.** With a Python branch in the module, ONNX scores were off by up to 0.68. `len(x)` fixed the row count, and
 `Softplus(threshold=1)` was mistranslated.

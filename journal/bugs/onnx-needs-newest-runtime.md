@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `modules` test.
+**Found by.** An independent test.
 
 **Symptom.** Exported beside ONNX Runtime 1.32, a module with SiLU, attention or `cos` failed to load in 1.20 to 1.23. The float32
 exports of 6bd944d ran there.

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `exports` test.
+**Found by.** An independent test.
 
 **Symptom.** The refusal of attention with `enable_gqa` followed dumps of the traced graph on stdout.
 

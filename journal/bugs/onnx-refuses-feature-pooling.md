@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `exports` test.
+**Found by.** An independent test.
 
 **Symptom.** A module that applies `MaxPool1d` to a tensor of rows and features trains, but its export is refused.
 

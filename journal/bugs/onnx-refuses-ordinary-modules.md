@@ -2,7 +2,7 @@
 
 **Status.** Fixed. No release had it.
 
-**Found by.** The independent `graphs` and `clients` tests.
+**Found by.** Two independent tests.
 
 **Symptom.** After c89cb2a, `export` failed for masked attention, `diagonal` and float32 outputs. It refused classifiers with
 `x / x.size(-1) ** 0.5` or a float32 softmax. 6bd944d exported all of them.

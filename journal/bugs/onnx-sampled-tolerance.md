@@ -4,7 +4,7 @@
 
 **Status in 0.2.0.** Open.
 
-**Found by.** A lead of the independent `graphs` test.
+**Found by.** A lead of an independent test.
 
 **Symptom.** A classifier with a float32 softmax is more than 1e-5 off on rows with features in the thousands and a logit near 0.
 `topk` or `argmax` of saturated values can select another element.

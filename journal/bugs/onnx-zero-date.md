@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `numerics` test.
+**Found by.** An independent test.
 
 **Symptom.** `0000-00-00 00:00:00` failed the whole call, even after the remedy that the error names.
 

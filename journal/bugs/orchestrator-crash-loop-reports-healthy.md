@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `retries` test.
+**Found by.** An independent test.
 
 **Symptom.** After 100 s and 9 failed attempts, every node said `validating`, and `/health` returned 200.
 

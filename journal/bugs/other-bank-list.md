@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `operations` test.
+**Found by.** An independent test.
 
 **Symptom.** A bank with another bank list trained on another index's rows, and every node exited with 0 and a
 wrong model. One worker with a longer list, or one coordinator with another worker count, ended the other

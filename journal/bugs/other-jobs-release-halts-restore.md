@@ -4,7 +4,7 @@
 
 **Status in 0.2.0.** Fixed for another job. Open for another run of the same job, where the error names the remedy.
 
-**Found by.** The independent `upgrades` test.
+**Found by.** An independent test.
 
 **Symptom.** A private run's backup was copied over the directories of a finished run of another job. Every node exited
 with "released before the rewind", and advised consent.
@@ -18,7 +18,7 @@ Another run of the same job looks exactly like the chain before an all-zero rewi
 stays, and so does the one for an earlier release's `release.v1`, which has no job hash. If the first records differ,
 the error now advises restoring into an empty directory.
 
-The independent `approvals` test got the same halt from a job that differs only in having `model.warm_start`, which a model
+An independent test got the same halt from a job that differs only in having `model.warm_start`, which a model
 file omits. A silo now also ignores a `result.json` that another job's `release.v1` describes. Two warm-start files give
 the same job hash, so they count as runs of one job.
 

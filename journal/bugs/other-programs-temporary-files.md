@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** A lead of the independent `runbook` test.
+**Found by.** A lead of an independent test.
 
 **Symptom.** At start-up, any `.*.tmp` in the state directory was removed.
 

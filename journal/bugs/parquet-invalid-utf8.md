@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `inputs` test.
+**Found by.** An independent test.
 
 **Symptom.** One Latin-1 cell in a STRING column ended `local` with an internal `UnicodeDecodeError`, and `silo` with
 the transient status 75.

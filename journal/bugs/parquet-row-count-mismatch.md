@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `connectors` test.
+**Found by.** An independent test.
 
 **Symptom.** With one bit of a row group's count flipped, a bank trained on 904 of its 5,000 rows.
 

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** A lead of the independent `connectors` test.
+**Found by.** A lead of an independent test.
 
 **Symptom.** `bank.de/bank.de.0.parquet` beside a silo `bank` was refused as that silo's file. 6bd944d read it.
 

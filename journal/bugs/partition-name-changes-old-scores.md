@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `upgrades` test.
+**Found by.** An independent test.
 
 **Symptom.** Null years under `year=0/` were read as 0, and the scores of a 6bd944d model moved by up to 0.97.
 

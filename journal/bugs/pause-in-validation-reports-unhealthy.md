@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `retries` test.
+**Found by.** An independent test.
 
 **Symptom.** A worker paused for 4.8 s, 62 s into a validation that then committed. Three nodes returned 503.
 

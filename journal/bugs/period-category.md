@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `inputs` test.
+**Found by.** An independent test.
 
 **Symptom.** The day 2024-03-01 was the category `19783` from Parquet and `2024-03-01` from CSV.
 

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `scoring` test, in an unreleased fix.
+**Found by.** An independent test, in an unreleased fix.
 
 **Symptom.** A part named by date and timestamp was refused, and so was any part below a directory with
 `metadata/bank.metadata.json` or `snapshot/snapshot-2024-03-01.tar.gz`.

@@ -2,7 +2,7 @@
 
 **Status.** Fixed by [category version 4](../category-version-4.md), which reads `t` as true. Earlier runs and models warn, or keep the refusal below.
 
-**Found by.** The independent `scoring` test.
+**Found by.** An independent test.
 
 **Symptom.** With `values = ["true", "false"]`, `predict` gave 0.16 for both `t` and `f`, in place of 0.83 and 0.03,
 without a warning.
@@ -13,7 +13,7 @@ without a warning.
 **Fix.** From setup version 5, a list with `true` or `false`, or with only 0 and 1, refuses those words unless it has
 them, also in ONNX. An earlier run may have trained on such cells, so it keeps its rule and resumes. A hashed column has
 no list that shows a boolean, and reading `t` as `true` there would change the digest of jobs with one-letter codes.
-The independent `mergers` test found the reverse case, `true` beside a listed `t` and `f`, and the `markers` test
+An independent test found the reverse case, `true` beside a listed `t` and `f`, and another
 a list of only `Y`. Both are now refused too.
 
 **Cost.** A new run is refused if `N` means "not applicable" beside 0 and 1, until the job lists it.

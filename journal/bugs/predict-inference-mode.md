@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `models` test.
+**Found by.** An independent test.
 
 **Symptom.** Inside `torch.inference_mode()`, `predict_file` reported unchanged code as changed.
 

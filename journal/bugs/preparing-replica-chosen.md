@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `scale` and `recovery` tests.
+**Found by.** Two independent tests.
 
 **Symptom.** After a coordinator's restart, nothing committed until replica 0 had built its cache (70 s), although
 replica 1 was ready.

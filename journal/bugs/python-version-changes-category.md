@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `review` test.
+**Found by.** An independent test.
 
 **Symptom.** `2024-01-10 24:00:00` gave other digests and scores on Python 3.14 than on 3.11.
 

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `arithmetic` and `models` tests.
+**Found by.** Two independent tests.
 
 **Symptom.** With dropout before a layer that starts at 0, every node had another fingerprint and refused the others.
 

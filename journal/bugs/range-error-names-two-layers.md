@@ -2,7 +2,7 @@
 
 **Status.** Open.
 
-**Found by.** The independent `arithmetic` test.
+**Found by.** An independent test.
 
 **Symptom.** The cluster says "server.0 or server.2" where the reference says "server.0". The remedy is the same.
 

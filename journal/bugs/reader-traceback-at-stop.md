@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `soak` test.
+**Found by.** An independent test.
 
 **Symptom.** SIGTERM just after a silo had started the process that reads its file left a DecodeError traceback in the
 log.

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `ledger` test.
+**Found by.** An independent test.
 
 **Symptom.** It happened if the bank rebuilt an intermediate model between the last validation and its export.
 

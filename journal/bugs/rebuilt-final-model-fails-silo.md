@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `durability` test.
+**Found by.** An independent test.
 
 **Symptom.** It exited with "a server ended the run without a model".
 

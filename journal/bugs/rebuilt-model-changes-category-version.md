@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `scoring` test, in an unreleased fix.
+**Found by.** An independent test, in an unreleased fix.
 
 **Symptom.** 2c5c32f began a run and 6bd944d finished it. A bank that rebuilt its model got scores up to 0.48 away from
 the other bank's.

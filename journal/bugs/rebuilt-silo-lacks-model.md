@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `storage`, `history` and `banks` tests.
+**Found by.** Three independent tests.
 
 **Symptom.** A silo that caught up through a later checkpoint had no model, or an older one, until the next
 export.

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** A review of the code, and the independent `ledger` test.
+**Found by.** A review of the code, and an independent test.
 
 **Symptom.** Under `defer`, a bank filled in for another and then went down. After a coordinator's restart, training
 waited for it, although the last step had deferred it.

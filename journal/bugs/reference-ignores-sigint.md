@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `connectors` test.
+**Found by.** An independent test.
 
 **Symptom.** It trained to the last step and then discarded the model. SIGTERM left the cache of every bank's rows
 behind.

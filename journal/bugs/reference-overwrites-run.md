@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `connectors` test.
+**Found by.** An independent test.
 
 **Symptom.** With a run's or a silo's directory as `--output-dir`, the baseline became the model that `predict` read.
 

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `arithmetic` test.
+**Found by.** An independent test.
 
 **Symptom.** One SGD step took `server.0` far past its weight limit. The reference said so, but the cluster blamed a row's
 gradient at `silo.0` and advised a larger `gradient_scale`. No range error said that its advice needs a new run.

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `upgrades` test.
+**Found by.** An independent test.
 
 **Symptom.** A default `mse` job with silo layers and two server layers had another digest than with 6bd944d.
 

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `storage` test.
+**Found by.** An independent test.
 
 **Symptom.** With a bank absent and `--steps` below the committed step, the run waited without an error.
 

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `ledger` test.
+**Found by.** An independent test.
 
 **Symptom.** If the chain ended with the `export_interval` export of step N, `--steps N` exited with 0, and
 `result.json` had no `validation`. There was no warning, and `reference --steps N` had the metrics.

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `connectors` test.
+**Found by.** An independent test.
 
 **Symptom.** With every bank renamed, one more bank and a higher `validation_fraction`, 255 of 398 validation rows had
 been trained on. Banks of equal size that changed their order of name got each other's holdout.
@@ -14,7 +14,7 @@ without any confirmation.
 one, and the run is refused where it cannot because a bank has left. Refusing every ambiguous pairing was rejected,
 because renaming all banks of a pilot with equal tables is ordinary use.
 
-The independent `modules` test showed that this missed files of 0.1.0, which have no fingerprint. For those, an
+An independent test showed that this missed files of 0.1.0, which have no fingerprint. For those, an
 ambiguous pairing is refused, and so is a renamed bank whose offset has changed.
 
 **Cost.** Replacing banks by new ones of exactly their size is refused if several pairings are possible. `verify`

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `operator` test.
+**Found by.** An independent test.
 
 **Symptom.** After a crash between the two renames, the server started with an empty chain.
 

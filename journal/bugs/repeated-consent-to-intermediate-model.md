@@ -2,7 +2,7 @@
 
 **Status.** Fixed. It was a gap in the fix in [consent-after-final-step.md](consent-after-final-step.md).
 
-**Found by.** The independent `resends` test.
+**Found by.** An independent test.
 
 **Symptom.** A replica missed a consented second model of `--steps N`, and the helper lost its disk. The banks restarted their
 silos with consent one after another, but the helper never sent the model.

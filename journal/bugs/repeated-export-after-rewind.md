@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `upgrades` test.
+**Found by.** An independent test.
 
 **Symptom.** A private release without a departed bank was rewound and repeated. The orchestrator announced it, but the
 helper waited for that bank. Reading the gate showed a second case: under `defer`, a bank with the rewound export was

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `storage` and `history` tests.
+**Found by.** Two independent tests.
 
 **Symptom.** Beside the model of step 30, the report showed the metrics of the abandoned step 100.
 

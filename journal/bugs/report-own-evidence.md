@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `models` test.
+**Found by.** An independent test.
 
 **Symptom.** `report RUN/bank --with all.json` listed each of the bank's seeds as repeated.
 

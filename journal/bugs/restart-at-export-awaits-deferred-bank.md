@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `retries` test.
+**Found by.** An independent test.
 
 **Symptom.** Under `defer`, training stopped until the absent bank returned.
 

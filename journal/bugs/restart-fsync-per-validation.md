@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `records` test.
+**Found by.** An independent test.
 
 **Symptom.** After 1,500 validations, with 1 ms added to each fsync, training resumed after 4.6 to 5.8 s instead of 0.3
 s.

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `history`, `banks`, `recovery` and `models` tests.
+**Found by.** Four independent tests.
 
 **Symptom.** A restarted silo's `model.safetensors` went back through older exports, and stayed there if the
 silo was stopped. Its `committed_step` went backwards too.

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `runbook` test.
+**Found by.** An independent test.
 
 **Symptom.** After a restore of every node and `--steps 150`, `validation.jsonl` still ended with step 180.
 

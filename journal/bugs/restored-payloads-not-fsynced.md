@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `power` test.
+**Found by.** An independent test.
 
 **Symptom.** After a restore without `sync` and an emulated power loss, old validation payloads were empty on both
 servers, and the run halted.

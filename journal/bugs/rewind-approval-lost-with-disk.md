@@ -2,7 +2,7 @@
 
 **Status.** Fixed by [the run table](../run-table.md). The text below describes release 0.2.0.
 
-**Found by.** The independent `ledger` test.
+**Found by.** An independent test.
 
 **Symptom.** Every party had approved a rewind, and training had continued. After the helper had copied the chain onto
 an empty disk, a replica that had been down returned, and every node exited with `The servers lack record`.
@@ -29,7 +29,7 @@ the approval, provided that the bank approves the old hash again. So does a serv
 [open](stale-rewind-approval.md). A silo's clock that is ahead can only cause the earlier halt.
 
 **Failed attempt.** Commit d018119 let a server that is behind copy the other's approval if the chain had continued from
-that record. The independent `parity` test then discarded 62 committed steps without the helper's approval, by restoring
+that record. An independent test then discarded 62 committed steps without the helper's approval, by restoring
 a newer backup at the orchestrator alone.
 
 **Cost.** A new file, 40 bytes in a server's `rewind.v1`, and a new field in `ChainSummary` and `SiloHello`. An earlier

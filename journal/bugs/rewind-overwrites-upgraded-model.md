@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `rewinds` test.
+**Found by.** An independent test.
 
 **Symptom.** No bank kept a copy.
 

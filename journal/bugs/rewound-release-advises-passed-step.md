@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `upgrades` test.
+**Found by.** An independent test.
 
 **Symptom.** After a release at step 7, a newer backup with step 12 was restored. The error advised `--steps 7`, which
 was refused with the advice to give at least 12.

@@ -4,7 +4,7 @@
 
 **Status in 0.2.0.** Fixed. Open if both servers are killed before either has space, and the replica does not connect again.
 
-**Found by.** The independent `consents` test.
+**Found by.** An independent test.
 
 **Symptom.** Both servers had full disks whenever a replica presented its rewound release, and refused a second model.
 After a restart with free space and without that replica, its bank's spare replica got the second model without consent.

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `final` test.
+**Found by.** An independent test.
 
 **Symptom.** The servers of a private job were restored to the very step that an interrupted release had validated.
 `--steps N` was refused without every bank's consent, with the advice to keep a model that no bank had.

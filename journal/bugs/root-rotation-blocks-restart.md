@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `operator` test.
+**Found by.** An independent test.
 
 **Symptom.** After `sudo duotrain keygen --rotate`, or `check` as root, the service's next start failed for good.
 

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `secrecy` test.
+**Found by.** An independent test.
 
 **Symptom.** After one bank corrected a cell, the two runs' summed statistics gave its old and new value, and
 the table digests named the bank.

@@ -2,7 +2,7 @@
 
 **Status.** The tolerance is replaced by [bounds and exact final metrics per bank](../metric-bounds.md). The text below describes release 0.2.0.
 
-**Found by.** A lead of the independent `scoring` test, which the `mergers` test reproduced.
+**Found by.** A lead of an independent test, which another reproduced.
 
 **Symptom.** With a narrow ReLU as the first server layer, a trained model's average precision was 0.441, against 0.376
 from `predict`'s scores. With that ReLU in the silo, the error was 1e-9.

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `history`, `recovery` and `review` tests.
+**Found by.** Three independent tests.
 
 **Symptom.** With a validation at step N and a checkpoint at N+1, a reconnecting silo computed step N+2 on
 weights that were many steps old. If it was the only participant, or all were equally outdated, the wrong

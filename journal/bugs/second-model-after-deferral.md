@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `recovery` test.
+**Found by.** An independent test.
 
 **Symptom.** Retraining after a rewind used other plans, and banks without consent got a different model of
 the same step.

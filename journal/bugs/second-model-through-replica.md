@@ -4,7 +4,7 @@
 
 **Status in 0.2.0.** Fixed. Open if no replica that remembers the first model connects.
 
-**Found by.** The independent `approvals` test.
+**Found by.** An independent test.
 
 **Symptom.** The servers refused a replica that had a rewound model, and then served a second model to its bank's other
 replica. They also committed a refused release after a restart in which only the spare replica connected. And a bank

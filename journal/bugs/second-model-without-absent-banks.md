@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `defaults` test.
+**Found by.** An independent test.
 
 **Symptom.** In a private job without consent, one bank missed the release of step N, through a full disk or its absence.
 After a rewind to step M, `--steps M` released that model with only this bank connected. The others got it when they

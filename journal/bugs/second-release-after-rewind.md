@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `banks`, `history` and `storage` tests.
+**Found by.** Three independent tests.
 
 **Symptom.** After the release of step 20 and a rewind, `--steps 19` released another model. Their difference
 was one step's gradient. A replayed release of step 0 even allowed further steps.

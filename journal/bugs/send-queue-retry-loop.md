@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `scale` test.
+**Found by.** An independent test.
 
 **Symptom.** Every attempt aborted with `a silo lost its connection`, once an executor's material for one
 worker exceeded 1 GiB.

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `arithmetic` and `numerics` tests.
+**Found by.** Two independent tests.
 
 **Symptom.** With three server layers, `pos_weight` 5,000, batches of 32 and momentum 0.99, the weights ended 7% of their
 movement away from float64 after 100 steps. With Adam, `pos_weight` 10 and batches of 256, one-hot weights moved 69% as far.

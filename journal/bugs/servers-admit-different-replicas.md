@@ -12,8 +12,8 @@ it reconnected at once to the one that had admitted it. The split ended only if 
 
 **Fix.** At capacity, a new replica evicts one that has not subscribed, if that has a higher replica index (then silo
 index) or was welcomed over 5 s ago. The timeout covers a replica that can reach only one server. A subscribed replica,
-and another bank's only replica, are never evicted. At first an evicted replica 0 could evict its successor again, which the
-independent `admissions` test saw block a bank 300 ms away. A successor now has the whole 5 s.
+and another bank's only replica, are never evicted. At first an evicted replica 0 could evict its successor again, which an
+independent test saw block a bank 300 ms away. A successor now has the whole 5 s.
 
 **Cost.** None below the limit. At the limit, replicas that wait for the other server may reconnect every 5 s.
 With two such replicas, the healthy one took 7 to 28 s to be admitted, against 2 s before.

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `numerics` test.
+**Found by.** An independent test.
 
 **Symptom.** With `max_grad_norm = 1e-4` the server weights did not move. At 0.2 a step was still 1e-4 off, ten times the
 documented bound.

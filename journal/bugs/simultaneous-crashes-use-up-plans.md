@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `ledger` test.
+**Found by.** An independent test.
 
 **Symptom.** Under `defer`, 4 of 14 banks were killed at once. In 2 of 8 rounds, training waited until they returned.
 

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `inputs` test.
+**Found by.** An independent test.
 
 **Symptom.** A directory with only `0000_part_00`, `transactions.jsonl` or `transactions.pqt` was left out, and `local`
 exited with 0.

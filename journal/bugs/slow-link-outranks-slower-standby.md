@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `retries` test.
+**Found by.** An independent test.
 
 **Symptom.** The run had 10 to 16 aborts in 45 s, and 23% to 28% of the rate that the standby gives alone.
 

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `banks` test.
+**Found by.** An independent test.
 
 **Symptom.** A replica with 0.2 s of delay to the workers kept serving, at 0.48 s per step in place of 0.06 s.
 

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `fsyncs` test.
+**Found by.** An independent test.
 
 **Symptom.** Under `defer`, with one bank down and 6 or 7 s per fsync at both replicas of another, three runs committed
 nothing for a minute. Before commit a846e75, a step took 15 to 21 s.

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `operator` test.
+**Found by.** An independent test.
 
 **Symptom.** A silo whose address space was exhausted for 4 s neither continued nor exited
 afterwards.

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `inputs` test.
+**Found by.** An independent test.
 
 **Symptom.** A partitioned Hive-format table gave "this is not a Parquet part file".
 

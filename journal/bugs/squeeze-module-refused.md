@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `connectors` test.
+**Found by.** An independent test.
 
 **Symptom.** 6bd944d trained and scored a per-row module that calls `squeeze()` without an axis. After the upgrade, its run and its
 model were refused.

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `final` test.
+**Found by.** An independent test.
 
 **Symptom.** A release was interrupted after its validation, and training continued with every bank's consent. A silo
 that caught up through a checkpoint and had no consent exited with "released before the rewind", although no rewind had

@@ -2,7 +2,7 @@
 
 **Status.** Fixed by [the run table](../run-table.md). The text below describes release 0.2.0.
 
-**Found by.** The independent `approvals` test.
+**Found by.** An independent test.
 
 **Symptom.** One backup was copied over both servers twice. The second time only the silos approved, and 55 committed
 steps were discarded.
@@ -19,7 +19,7 @@ A server's own newest approval comes from its files or has its tag, so a deviati
 only cause a halt.
 
 **Still open.** The files show no second loss if a backup from before that commit has replaced them, if an earlier release made
-the commit, or if the chain still has it and the banks approve an older hash than the error names. The `approvals` test's case of an
+the commit, or if the chain still has it and the banks approve an older hash than the error names. An independent test's case of an
 emptied helper and an orchestrator's backup from just after the approval still fails. Only times
 then tell a late replica from a second loss. So an old approval still counts if it has no time, or if the server's clock was
 ahead of the silo's by more than the age of the approval at that head. Every bank that saw a lost record must still approve

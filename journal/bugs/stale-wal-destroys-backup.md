@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `operator` test.
+**Found by.** An independent test.
 
 **Symptom.** Both servers discarded their restored chains, and the halt advised a rewind to the start.
 

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `power` test.
+**Found by.** An independent test.
 
 **Symptom.** With `--state-dir state/north`, an emulated power loss removed both servers' chains and every silo's head.
 

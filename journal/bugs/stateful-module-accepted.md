@@ -4,7 +4,7 @@
 
 **Status in 0.2.0.** Fixed for a counter or generator in an attribute of a submodule, and for NumPy's global generator. Open for other state.
 
-**Found by.** Two leads of the independent `connectors` test.
+**Found by.** Two leads of an independent test.
 
 **Symptom.** A module that changes its behaviour after 40 training calls was accepted, and its validation loss was 0.086 from that of
 `predict`'s scores. Rare stochastic depth from a NumPy generator was refused only by chance.

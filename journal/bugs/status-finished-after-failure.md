@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `operator` test.
+**Found by.** An independent test.
 
 **Symptom.** A resumed node that failed on a busy `--metrics` port kept its earlier status.
 

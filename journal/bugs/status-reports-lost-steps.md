@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `operator` test.
+**Found by.** An independent test.
 
 **Symptom.** With both databases set aside, `status` reported the old `committed_step`, while `log` was empty.
 

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `scoring` test, in an unreleased fix.
+**Found by.** An independent test, in an unreleased fix.
 
 **Symptom.** `docs/data_dictionary.json` or `logs/export.out` in the data directory failed `local` and `verify`.
 

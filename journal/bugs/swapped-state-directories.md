@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** A lead of the independent `runbook` test.
+**Found by.** A lead of an independent test.
 
 **Symptom.** Swapped `--state-dir` options gave no error. A bank then continued another bank's `validation.jsonl` and
 fingerprint log.

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `operations` test.
+**Found by.** An independent test.
 
 **Symptom.** With two worker addresses exchanged in a proxy or in one file, no step committed, while `check`
 and `/health` passed.

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `models` test.
+**Found by.** An independent test.
 
 **Symptom.** `load_state_dict` reported missing keys for a module that uses one layer twice.
 

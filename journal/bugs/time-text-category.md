@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `inputs` test.
+**Found by.** An independent test.
 
 **Symptom.** `10:30`, `0 days 00:01:00` and `2024-03-01T10:30:00,000Z` were other categories than the same values in
 Parquet.

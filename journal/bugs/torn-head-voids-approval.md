@@ -2,7 +2,7 @@
 
 **Status.** Fixed by [the run table](../run-table.md). The text below describes release 0.2.0.
 
-**Found by.** The independent `finals` test.
+**Found by.** An independent test.
 
 **Symptom.** After a power loss during a silo's first write of `head.v1` in a rewound run, the run halted and asked for
 a new approval.

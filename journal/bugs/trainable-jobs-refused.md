@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `resolution` test.
+**Found by.** An independent test.
 
 **Symptom.** A new run was refused for `cross_entropy` weights that are all below 2^-9, such as inverse class counts, and
 for Adam with an `eps` of 1e-12 under `mse` or with three weighted server layers. Release 0.1.0 matched float64's

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `models` test.
+**Found by.** An independent test.
 
 **Symptom.** With one server layer, weight decay and `standardize = false`, 3 of 100 seeds lost a fully populated
 column. Scores were off by up to 0.34.

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `runbook` test.
+**Found by.** An independent test.
 
 **Symptom.** A bank with large targets lost its state directory in a run that 2c5c32f had begun. Its silo exited with 2, and advised
 settings that change the job hash.

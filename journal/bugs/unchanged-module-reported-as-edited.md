@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `copies` test.
+**Found by.** An independent test.
 
 **Symptom.** Its module read a parameter through a plain list.
 

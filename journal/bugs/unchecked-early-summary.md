@@ -2,7 +2,7 @@
 
 **Status.** Fixed. It came with [sub-bins](metric-tolerance.md) and was never released.
 
-**Found by.** The independent `bins` test.
+**Found by.** An independent test.
 
 **Symptom.** A server could alter the `ReleasedPart` or `ReleaseSeed` of a validation. The bank then counted its rows in other
 sub-bins, and accepted the record without an error.

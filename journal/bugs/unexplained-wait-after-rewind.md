@@ -4,7 +4,7 @@
 
 **Status in 0.2.0.** The message is fixed. The wait is open.
 
-**Found by.** The independent `approvals` test.
+**Found by.** An independent test.
 
 **Symptom.** Long after a rewind that lost no release, a private release logged only `waiting` and the bank.
 

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `storage` test.
+**Found by.** An independent test.
 
 **Symptom.** After `rm chain.sqlite*`, the helper acknowledged 200 more steps and stored none.
 

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `preflight` test.
+**Found by.** An independent test.
 
 **Symptom.** The error said to restore code that was unchanged, and the changelog omitted the case.
 

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `operations` test.
+**Found by.** An independent test.
 
 **Symptom.** With `2>/dev/full`, finished nodes and final failures exited with 120, which supervisors restart.
 

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `runbook` test.
+**Found by.** An independent test.
 
 **Symptom.** The first upgrade step passed with 640 rows, although the run had 740. After the upgrade, the servers refused the
 unchanged data.

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `upgrades` test.
+**Found by.** An independent test.
 
 **Symptom.** The first upgrade step passed, and the servers then refused the bank's data. Against running old nodes, the step failed on a
 healthy run.

@@ -2,7 +2,7 @@
 
 **Status.** Fixed. It came with [sub-bins](metric-tolerance.md) and was never released.
 
-**Found by.** The independent `bins` test.
+**Found by.** An independent test.
 
 **Symptom.** While fsync blocked at a serving replica, the run stayed at the next validation. No party was named, and the standby was unused.
 

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `secrecy` test.
+**Found by.** An independent test.
 
 **Symptom.** The same sum 9.0 arrived once as 5 + 4.0 and once as 4 + 5.0, which gave the sum of the rows'
 integer parts.

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `scale` test.
+**Found by.** An independent test.
 
 **Symptom.** With 14 banks at batch 256, a worker needed 155 MB for steps and 939 MB for the validation. Under
 a 700 MB limit the run trained to its end and never released.

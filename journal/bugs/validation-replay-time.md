@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `storage` and `history` tests.
+**Found by.** Two independent tests.
 
 **Symptom.** After 3,000 validations a restart took 14 processor seconds, while the run waited.
 

@@ -2,7 +2,7 @@
 
 **Status.** The leak is fixed, before any release. That such a job needs consent is a limit, stated in docs/private-jobs.md.
 
-**Found by.** The independent `secrecy` test.
+**Found by.** An independent test.
 
 **Symptom.** In a job without consent and with `validation.interval = 1`, a bank passed a validation file of 10 directions at 2,000
 scales. From the curve in its `validation.jsonl` it computed each step's weights of a linear model to 6e-5, and from their
@@ -17,7 +17,7 @@ further step unless every bank consents. A coarser curve is no fix, because the 
 Releasing only the decision of early stopping was not tried: it needs that state on shares across attempts, and the decision also
 depends on the chosen rows.
 
-The first fix missed a rewind of both servers past that validation, which the independent `hidden` test showed: training went on to a
+The first fix missed a rewind of both servers past that validation, which an independent test showed: training went on to a
 second model. Each silo now stores the validation in `release.v1` like a release, so the rules for a rewound release apply.
 
 **Cost.** Early stopping and learning curves need consent. Since the [integer loss](../integer-loss.md), that is the narrower

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** A lead of the independent `upgrades` test.
+**Found by.** A lead of an independent test.
 
 **Symptom.** `local` and `verify` refused `validation/bank-a-notes/`, which holds no table, after the run had begun.
 

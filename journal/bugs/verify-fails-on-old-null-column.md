@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `scoring` test, in an unreleased fix.
+**Found by.** An independent test, in an unreleased fix.
 
 **Symptom.** The statistics of an all-null column differed.
 

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `connectors` test.
+**Found by.** An independent test.
 
 **Symptom.** A run on amounts in cents verified against the same data in whole units, although its scores on that data
 were off by up to 0.90.

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** A lead of the independent `runbook` test.
+**Found by.** A lead of an independent test.
 
 **Symptom.** It exited with 0 without a part of a validation table, and with a changed label in a row that no batch had
 used.

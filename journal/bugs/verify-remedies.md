@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `runbook` test.
+**Found by.** An independent test.
 
 **Symptom.** For a job file with fewer steps it named `--steps`, and for a lost orchestrator's log a state directory; it
 has neither argument. After the loss of a bank's identity, `local` generated another and failed, and `verify` then

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `preflight` test.
+**Found by.** An independent test.
 
 **Symptom.** The new run trained another model than on the same values stored in the column.
 

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `models` test.
+**Found by.** An independent test.
 
 **Symptom.** With `dropout` in place of `relu`, average precision fell from 0.82 to 0.53 at step 0, with exit status 0.
 

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `operator` test.
+**Found by.** An independent test.
 
 **Symptom.** Any rewrite of a warm-started job's model, such as after a lost `result.json`, left
 `model-before-rewind-STEP.safetensors`.

@@ -5,7 +5,7 @@
 **Status in 0.2.0.** [A later fix](merged-banks-validate-on-trained-rows.md) has replaced this one. A merged or split bank with exactly a departed bank's row count is
 [open](warm-start-row-identity.md).
 
-**Found by.** The independent `clients` test.
+**Found by.** An independent test.
 
 **Symptom.** Banks merged or split under new names, while another joined or left. 144 of 219 validation rows had been
 trained on, and ROC AUC was 0.917 on random labels.

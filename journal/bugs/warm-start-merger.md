@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `models` test.
+**Found by.** An independent test.
 
 **Symptom.** Bank a appended the rows of bank c. The earlier run had trained on 320 of the 407 rows that the unchanged
 bank b now held out.

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `secrecy` test.
+**Found by.** An independent test.
 
 **Symptom.** With one bank on another warm-start file, a run could train on a mixture of two models, release
 that bank's server layers with `--steps 0`, or release a first sum whose difference from the next run's

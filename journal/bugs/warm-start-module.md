@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `models` test.
+**Found by.** An independent test.
 
 **Symptom.** A module had random Fourier features as a plain attribute. With another `seed`, ROC AUC fell from 0.91 to
 0.49 at step 0. Edited code passed too.

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `models` test.
+**Found by.** An independent test.
 
 **Symptom.** With the job's directory as `--run-dir`, the first release replaced the warm-start file. The run could then
 neither resume nor be verified.

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `connectors` test.
+**Found by.** An independent test.
 
 **Symptom.** The error said that the job has no layer for `silo.2.bias`, although the manual lets dropout change.
 
@@ -11,8 +11,8 @@
 **Fix.** The file's layers with weights are paired with the job's in order, and their tensors are renamed. A `torch`
 module is refused at another index, with that cause, because the index seeds its factory and so its constants.
 
-The first version paired modules without parameters too, so some stored runs no longer resumed, as the independent
-`modules` test showed. It could also call a factory that only the file named. Tensors are now renamed only if one lacks
+The first version paired modules without parameters too, so some stored runs no longer resumed, as an independent
+test showed. It could also call a factory that only the file named. Tensors are now renamed only if one lacks
 its layer, and then all modules must keep their indexes.
 
 **Cost.** None.

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `rewinds` test.
+**Found by.** An independent test.
 
 **Symptom.** With 4 million rows, recovery took 2.8 s in place of 1.0 s.
 

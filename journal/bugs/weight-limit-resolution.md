@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `resolution` test.
+**Found by.** An independent test.
 
 **Symptom.** The first gradient of 12-512-1 missed the stated tolerance 1.5 times at a `weight_limit` of 1,024, and was
 87% off at 65,536.

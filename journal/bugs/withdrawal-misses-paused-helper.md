@@ -4,7 +4,7 @@
 
 **Status in 0.2.0.** Open.
 
-**Found by.** The independent `markers` test.
+**Found by.** An independent test.
 
 **Symptom.** A finished bank consented to a second model, and then restarted its silo without `--allow-gradient-sharing` while the
 helper was paused. The helper later stored every bank's consent and the recipient. Only the orchestrator refused the model to the

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `operator` test.
+**Found by.** An independent test.
 
 **Symptom.** One of the orchestrator's workers was restarted with another name for a helper worker's address. Nothing
 committed, nothing was refused, and the status named a healthy worker of the helper.

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `operations` test.
+**Found by.** An independent test.
 
 **Symptom.** With a bank down for over 60 s, the coordinators showed `waiting` and 503, and the
 workers `training` and 200.

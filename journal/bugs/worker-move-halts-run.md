@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `operations` test.
+**Found by.** An independent test.
 
 **Symptom.** While the nodes restarted one by one with the new address, all exited with `its worker_weights do
 not fit the consortium file`. A party that reached all workers through one proxy caused the same halt, or an

@@ -2,7 +2,7 @@
 
 **Status.** Fixed.
 
-**Found by.** The independent `runbook` test.
+**Found by.** An independent test.
 
 **Symptom.** After a finished run was rewound, a worker that started over 10 s before its coordinator exited with status
 0, and the run waited for it.

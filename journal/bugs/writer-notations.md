@@ -2,7 +2,7 @@
 
 **Status.** Fixed, except for values that a writer exports as bare counts.
 
-**Found by.** The independent `scoring` test.
+**Found by.** An independent test.
 
 **Symptom.** `predict` gave other scores, without a warning, for one table as Spark, fastparquet and DuckDB wrote it.
 
