@@ -37,4 +37,4 @@ and 6bd944d scored it as listed: the model's flag covered only hashed columns. I
 
 The version in the setup record [reached 0.2.0](bugs/warm-start-category-hashing.md), as part of the `Job` instead of a flag in each signature.
 05ad4cc's version 3 is not the released version 3, and its runs are not supported. 0.3.0 writes version 6, and `config/run_rules.py` names each rule that
-depends on it. [Storage](../docs/storage.md#setup-versions) lists the versions.
+depends on it. [The compatibility page](../docs/compatibility.md#setup-versions) lists the versions.

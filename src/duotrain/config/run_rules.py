@@ -1,7 +1,7 @@
 """The rules that a run keeps from its start, whichever release continues it or scores its model.
 
-Only this module interprets a version number; other code tests a named rule. docs/storage.md lists
-the setup versions, and docs/compatibility.md the category versions.
+Only this module interprets a version number; other code tests a named rule. docs/compatibility.md
+lists the setup versions and the category versions.
 """
 
 from typing import Annotated
