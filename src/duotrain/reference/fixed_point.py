@@ -349,7 +349,7 @@ def run_reference(
         if on_digests is not None:
             on_digests(run.get_input_digests())
         if on_start is not None:
-            on_start(dict(zip(silo_files, map(int, run.layout.stream.row_counts), strict=True)))
+            on_start(dict(zip(silo_files, map(int, run.layout.table_sizes), strict=True)))
         if process_count := choose_process_count(run.model, stop_step):
             run.row_pool = RowPool(run.model, process_count)
             resources.callback(run.row_pool.close)

@@ -70,6 +70,13 @@ def test_recomputed_listed_column_holds_out_no_trained_row(tmp_path):
         create_workspace(tmp_path / "second", ROW_COUNTS, job, table).run_reference()
 
 
+def test_reference_reports_row_counts_that_include_held_out_rows(tmp_path):
+    workspace = create_workspace(tmp_path, ROW_COUNTS, JOB, create_table(sum(ROW_COUNTS)))
+    paths, row_counts = (workspace.job_path, workspace.data_directory, tmp_path / "output"), {}
+    api.train_reference(*paths, on_start=row_counts.update)
+    assert list(row_counts.values()) == list(ROW_COUNTS)
+
+
 def test_file_of_an_earlier_setup_version_starts_no_run(workspaces):
     _, second, model_path = workspaces
     model = read_model(model_path)
