@@ -1,5 +1,6 @@
 """A temporary file of words, for values that are too many to keep in memory."""
 
+import errno
 import tempfile
 import weakref
 from pathlib import Path
@@ -30,6 +31,13 @@ class WordFile:
         self.word_count += len(words)
 
     def read_span(self, span: slice) -> Words:
+        """Return all words of `span`. On a disk error, `np.fromfile` would return fewer."""
+        words = np.empty(span.stop - span.start, np.int64)
+        content = words.view(np.uint8).data
         with translate_os_errors(self._directory):
             self._file.seek(WORD_BYTES * span.start)
-            return np.fromfile(self._file, np.int64, span.stop - span.start)
+            while content:
+                if not (byte_count := self._file.readinto(content)):
+                    raise OSError(errno.EIO, "a temporary file is truncated")
+                content = content[byte_count:]
+        return words

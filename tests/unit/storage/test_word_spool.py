@@ -1,11 +1,13 @@
 """A spool returns its words, whichever of them are on the disk."""
 
 import errno
+import re
 import tempfile
 
 import numpy as np
 import pytest
 
+from duotrain.errors import StorageError
 from duotrain.storage import word_spool
 from duotrain.storage.word_spool import WordSpool
 
@@ -51,3 +53,16 @@ def test_words_stay_in_memory_while_the_disk_is_full(tmp_path, monkeypatch, capl
     spool.append_words(rows[45:])
     check_content(spool, rows)
     assert file.seek(0, 2) == 50 * 8
+
+
+@pytest.mark.parametrize("fault", ["read_error", "truncation"])
+def test_unreadable_words_raise_an_error_instead_of_being_omitted(tmp_path, monkeypatch, fault):
+    path = tmp_path / "words"
+    with path.open("wb" if fault == "read_error" else "w+b", buffering=0) as file:
+        monkeypatch.setattr(tempfile, "TemporaryFile", lambda **_: file)
+        spool = WordSpool(tmp_path)
+        spool.append_words(np.arange(25))
+        if fault == "truncation":
+            file.truncate(15 * 8)
+        with pytest.raises(StorageError, match=re.escape(str(tmp_path))):
+            list(spool)
