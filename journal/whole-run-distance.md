@@ -104,4 +104,37 @@ Only the gradient sums gain from a small batch. The silo layers have one spare b
 | Spare bits only | Ruled out: there are almost none |
 | 22 bits with lower limits | Jobs that train today would be refused, 16 to 64 times sooner. Adam would still miss in 23 of 46 jobs, against float32's 4 |
 | 22 bits with today's limits | Possible, and not built. It needs wider cached features, also in `predict` and ONNX, products in two words in every silo layer, a third server plan, and new protocols for Adam's root, the clip factor (1e-3) and the loss on shares (3e-4). The wide SGD update alone takes 23 rounds instead of 3. The result would still miss 2e-3 about as often as float32 |
-| **Chosen:** keep the arithmetic | The known issue stays, with these figures |
+| **Chosen:** keep the arithmetic | The second review has these figures |
+
+## Second review
+
+An independent review repeated the measurement on unseen seeds: 9001 to 9003 and 9011 to 9013 with batches of 32 and 128 rows, and 9004 to 9006 with 512.
+A cell has the jobs within 2e-3 of PyTorch float64, and the largest distance.
+
+| Run | 24 jobs with 32 or 128 rows | 6 jobs with 512 rows |
+|---|---|---|
+| Fixed point | 0; 0.15 | 0; 1.6e-2 |
+| Float64, rounded once | 1; 9.4e-2 | 0; 1.9e-2 |
+| PyTorch float32 | 24; 1.0e-3 | 3; 2.9e-3 |
+| Fixed point, same signs | 24; 7.0e-4 | 6; 1.0e-4 |
+
+The stated tolerances held. The benchmark job with seed 9001 ended at 2.1e-5 after 100 steps and 1.3e-4 after 1,000. At 28 steps of each of the 24 jobs, the gradient's error was at most 0.16 of its bound.
+
+| Largest difference from float64 in the 24 jobs, on the training rows | Fixed point | Float64, rounded once |
+|---|---|---|
+| Loss | -0.25% to +0.12% | -0.79% to +0.20% |
+| ROC AUC | 0.0004 | 0.0004 |
+| One row's probability | 0.088 | 0.113 |
+
+**Verdict: a limit of the precision, and no defect.**
+
+- The cluster equals central training in the same arithmetic bit for bit, and every tolerance that the docs state holds.
+- No operation is wrong. Fixed point ends about as far away as exact training from initial weights that differ by at most 8e-6, and its models are no worse.
+- No fix would close the issue, which was the lack of a whole-run tolerance for every job. The first review assumed that float32's precision gives one. It does not: float32
+  missed in 3 of these 6 larger jobs, and 24 fraction bits missed in 26 of 92. The expected failure would have passed with 22 bits while the issue remained, so it tested no promise.
+
+Against the verdict: the size of the distance comes from this design's 16 fraction bits, and not from every arithmetic. With small batches float32 is usually 10,000 times closer, and
+a user who compares weights or single scores with PyTorch sees that. No command warns of it. So the README's limits keep the figures, with float32's and the scores'.
+
+The expected failure's job is now a case of `test_small_job_leaves_float64_only_through_its_own_sensitivity`. That test keeps 2e-3 for equal signs, bounds every switched input,
+and now checks the gradient at 28 steps and the final loss within 0.6%. It does not assert the old test's 2e-3 for the free run, which fails and is not promised.

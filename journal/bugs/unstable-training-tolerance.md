@@ -1,6 +1,6 @@
 # Unstable training ends far from float64
 
-**Status.** Open: only the benchmark job has a tolerance for a whole run.
+**Status.** A limit, stated in docs/numerics.md: only the benchmark job has a tolerance for a whole run. [whole-run-distance.md](../whole-run-distance.md#second-review) has the reasons.
 
 **Found by.** The accuracy benchmarks; see [accuracy](../accuracy.md).
 
@@ -54,6 +54,6 @@ in the kernels, the comparisons and the protocol.
 
 **Cost.** None.
 
-**Test.** In `tests/unit/reference/test_fixed_point_limits.py`, `test_job_with_small_batches_is_within_the_benchmark_tolerance` is an expected failure, and
-`test_unstable_job_keeps_the_tolerance_of_one_update` passes. A first version claimed that
+**Test.** In `tests/unit/reference/test_fixed_point_limits.py`, `test_small_job_leaves_float64_only_through_its_own_sensitivity` and
+`test_unstable_job_keeps_the_tolerance_of_one_update` check what does hold. A first version claimed that
 fixed point ends at most 4 times as far away as float64 with initial weights rounded to 16 bits. That was wrong: 3.4e-2 against 5.1e-3.

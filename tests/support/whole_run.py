@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+import torch
 
 from duotrain.config.job_file import load_job
 from duotrain.model_file import MODEL_FILE_NAME, read_model
@@ -9,7 +10,7 @@ from duotrain.reference.fixed_point import run_reference
 from support.cluster_harness import create_workspace
 from support.relu_replay import ReluReplay
 from support.scale_harness import list_layers
-from support.torch_oracle import OracleData, OracleRun
+from support.torch_oracle import OracleData, OracleRun, TorchModel, compute_torch_losses
 
 STEP_COUNT = 1000
 OPTIMIZERS = {
@@ -35,6 +36,13 @@ class SmallRun:
             self.replay = ReluReplay(monkeypatch)
             run_reference(self.job, workspace.data_directory, directory)
         self.tensors = read_model(directory / MODEL_FILE_NAME).tensors
+
+    @torch.no_grad()
+    def compute_loss(self, tensors):
+        """Return the mean float64 loss over all rows."""
+        logits = TorchModel(self.job, tensors)(self.data.numeric, self.data.categories)
+        labels = torch.from_numpy(self.data.labels)
+        return float(compute_torch_losses(self.job.model.loss, logits, labels).mean())
 
     def train_oracle(self, **options):
         return OracleRun(self.job, self.data, **options).train_until(STEP_COUNT)

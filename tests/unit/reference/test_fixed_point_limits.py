@@ -44,22 +44,19 @@ def test_unstable_job_keeps_the_tolerance_of_one_update(tmp_path):
     assert compute_distance(OracleRun(job, data, tensors=rounded).train_until(100), tensors) > 2e-4
 
 
+@pytest.mark.parametrize("batch_size", [32, 128])
 @pytest.mark.parametrize("optimizer_name", OPTIMIZERS)
-def test_small_job_leaves_float64_only_through_its_own_sensitivity(tmp_path, optimizer_name):
-    run = SmallRun(tmp_path, optimizer_name, batch_size=32, seed=7)
+def test_small_job_leaves_float64_only_through_its_own_sensitivity(
+    tmp_path, optimizer_name, batch_size
+):
+    run = SmallRun(tmp_path, optimizer_name, batch_size, seed=7)
     assert compute_distance(run.tensors, run.train_with_replayed_signs()) <= 2e-3
     assert all(magnitude <= bound for magnitude, bound in run.replay.switched_inputs)
-    for step in range(1, STEP_COUNT + 1, 111):
+    for step in range(1, STEP_COUNT + 1, 37):
         check_gradient(run.job, run.data, run.replay.step_tensors[step], step)
-    assert compute_distance(run.train_from_rounded_weights(), run.train_oracle()) > 2e-3
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="16 fraction bits switch a ReLU that float32 keeps"
-)
-def test_job_with_small_batches_is_within_the_benchmark_tolerance(tmp_path):
-    run = SmallRun(tmp_path, "sgd", batch_size=128, seed=7)
-    assert compute_distance(run.tensors, run.train_oracle()) <= 2e-3
+    expected = run.train_oracle()
+    assert run.compute_loss(run.tensors) == pytest.approx(run.compute_loss(expected), rel=0.006)
+    assert compute_distance(run.train_from_rounded_weights(), expected) > 2e-3
 
 
 def create_high_rate_arguments(directory, **precision):
