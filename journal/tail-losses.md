@@ -20,7 +20,7 @@ With Adam on `mixed`, a quiet step took 285 ms. In ms, for a bank at 100 Mbit/s:
 | The term, 1.7 MB | 145 | 144 | |
 | From the last term at the workers to the last part of the sum | 57 | 27 | The bank's `SumLimit` waits behind its own term, so the window opened late. One part takes 17 |
 
-With all three changes below, the task took 24, the sum's end 25, and a quiet step 260. Most slower steps began with one bank whose host had stalled it for 100 to 300 ms.
+With the priority, the longer window and 16 parts, the task took 24, the sum's end 25, and a quiet step 260. Most slower steps began with one bank whose host had stalled it for 100 to 300 ms.
 
 On `continental`, **10 of 46 steps had one bank whose sum was 250 to 500 ms late.** The other parts had arrived on time. The late ones were the last data on their connections, mostly after a burst or
 a stall of the bank's host. The delay fits a lost last segment: TCP sends its own probe after two round trips, and needs another to repair the loss. The losses were inferred from the times, and not counted.
@@ -31,9 +31,12 @@ a stall of the bank's host. The delay fits a lost last segment: TCP sends its ow
 |---|---|---|---|
 | Two heartbeats after each burst to a slow bank | **-76 ± 23**; the upper quartile fell from 916 to 746 | Not measured alone | Yes: `net/tail_probe.py` |
 | Slow banks' tasks compute first | -38 ± 28 and -37 ± 21 | +9 ± 8, -1 ± 8, +13 ± 10 | Yes, at workers that have such a task |
-| A sum window that is 50 ms longer; 40 ms on `mixed` | -22 ± 28 and -35 ± 21 | -16 ± 8 with 8 parts, +5 ± 7 with 16, +30 ± 9 with 32 | As 0.6 round trips: 48 ms, and 12 on `mixed` |
-| 16 parts per sum in place of 8 | -80, between two runs | 0, between two runs; -19 with 32 | Yes, on weak evidence |
+| A sum window that is 50 ms longer; 40 ms on `mixed` | -22 ± 28 and -35 ± 21 | -16 ± 8 with 8 parts, +5 ± 7 with 16, +30 ± 9 with 32 | Yes: 45 ms |
+| 16 parts per sum in place of 8 | -80 between two runs, then slower in three pairs | 0, between two runs; -19 with 32 | No |
 | Parts leave at 1.05 times the measured rate, in place of 1.25 | -3 ± 22 | | No |
+
+**Wrong guess: 16 parts are faster.** They shorten a quiet step's end by 8 to 10 ms, and the first two runs agreed. With the other changes in place, three pairs of 100 steps gave
+81, 60 and 69 steps per minute with 16 parts, against 82, 77 and 72 with 8. Twice the messages probably cost more on machines that are often stalled.
 
 **Wrong guess: the parts leave too fast.** Slower parts changed nothing. A stalled receiver gets a burst however the sender spaces it, so the repair has to be quick instead.
 

@@ -32,6 +32,7 @@ SCALED_CONSTANTS = {
     "duotrain.training.placement.topology.CHUNK_ROW_COUNT": 4,
     "duotrain.training.row_memory.SLOW_CHUNK_ROW_COUNT": 3,
     "duotrain.silo.sums.sum_window.BURST_SECONDS": 0,
+    "duotrain.silo.sums.sum_window.RELEASE_DELAY_SECONDS": 0,
     "duotrain.worker.round_trips.PROBE_INTERVAL_SECONDS": 0.2,
     "duotrain.commit.replication.synchronization.RECORD_BATCH_SIZE_BYTES": 1000,
     "duotrain.commit.replication.synchronization.PAYLOAD_WINDOW_COUNT": 3,

@@ -117,7 +117,7 @@ def close_running_attempt() -> None:
 
 def assume_slow_links() -> None:
     """Each node that measures its link finds a limit, although loopback has none."""
-    link_meter.START_BYTES = sum_window.BURST_SECONDS = 0
+    link_meter.START_BYTES = sum_window.BURST_SECONDS = sum_window.RELEASE_DELAY_SECONDS = 0
 
     @wrap_function(RateEstimator, "__init__")
     def initialize(original, estimator, _, *arguments):

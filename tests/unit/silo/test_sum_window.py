@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from duotrain.net.uplink.access_link import AccessLink, LinkRates
-from duotrain.silo.sums.sum_window import ROUND_TRIP_GAIN, SumWindow
+from duotrain.silo.sums.sum_window import SumWindow
 from support.node_harness import RecordingConnection, wait_until
 
 PART_BYTES = [160_000] * 8
@@ -15,7 +15,7 @@ def create_window(bytes_per_second):
     """Return a window with two parts per worker, and a function that lists the held parts."""
     link, senders = AccessLink(), [RecordingConnection() for _ in range(4)] * 2
     link.set_measured_rates(LinkRates(download=bytes_per_second))
-    link.round_trip_seconds = 0.02 / ROUND_TRIP_GAIN  # The window is 50 ms.
+    link.round_trip_seconds = 0.02
 
     def list_held_parts():
         limits = [sender.sent[-1][0].part_index if sender.sent else None for sender in senders]
@@ -30,11 +30,11 @@ def test_fast_link_holds_nothing():
 
 def test_parts_are_released_as_earlier_ones_arrive():
     async def receive_sum():
-        window, list_held_parts = create_window(12.5e6)
-        assert list_held_parts() == [2, 3, 4, 5, 6, 7]
+        window, list_held_parts = create_window(6.25e6)
+        assert list_held_parts() == [1, 2, 3, 4, 5, 6, 7]
         window.start_releases()
         await wait_until(lambda: list_held_parts() == [4, 5, 6, 7])
-        await asyncio.sleep(0.05)
+        await asyncio.sleep(0.1)
         assert list_held_parts() == [4, 5, 6, 7]
         for part_index, expected in (0, [5, 6, 7]), (2, [6, 7]), (1, [7]), (3, []):
             window.record_arrival(part_index)

@@ -13,7 +13,7 @@ from duotrain.protocol.data_messages import SumLimit
 
 BURST_SECONDS = 0.03
 """Parts that take this long may queue at the link. On a fast link, no part is ever held."""
-ROUND_TRIP_GAIN = 1.6
+RELEASE_DELAY_SECONDS = 0.045
 """A SumLimit waits behind the term in the uplink, so a release takes more than a round trip."""
 RELEASE_GAIN = 1.25
 MIN_AWAITED_COUNT = 2
@@ -28,7 +28,7 @@ class SumWindow:
         self._step = step
         self._senders = senders
         self._durations = [byte_count / link.rates.download for byte_count in part_bytes]
-        self._window_seconds = ROUND_TRIP_GAIN * link.round_trip_seconds + BURST_SECONDS
+        self._window_seconds = link.round_trip_seconds + RELEASE_DELAY_SECONDS + BURST_SECONDS
         self._held_indexes = list(range(len(part_bytes)))
         self._awaited_indexes = {self._held_indexes.pop(0)}
         while self._held_indexes and self._fits_next_part(BURST_SECONDS):
