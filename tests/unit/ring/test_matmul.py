@@ -59,6 +59,26 @@ def test_narrow_product_of_extreme_limbs(bit_count):
     assert not ((matmul(a, a.T, bit_count) - a @ a.T) << (64 - bit_count)).any()
 
 
+@given(
+    shape=st.tuples(st.integers(1, 40), st.integers(1, 300), st.integers(1, 40)),
+    bit_count=st.sampled_from([37, 43, 45, 46]) | st.integers(1, 64),
+    layouts=st.tuples(*[st.sampled_from(list(LAYOUTS))] * 2),
+    seed=st.integers(0, 2**32),
+)
+def test_narrow_product_of_a_small_left_operand(shape, bit_count, layouts, seed):
+    a = LAYOUTS[layouts[0]](draw_matrix(seed, *shape[:2], 16))
+    b = LAYOUTS[layouts[1]](draw_matrix(seed + 1, *shape[1:]))
+    assert not ((matmul(a, b, bit_count) - a @ b) << (64 - bit_count)).any()
+
+
+@pytest.mark.parametrize("bit_count", [45, 46])
+@pytest.mark.parametrize("a_value", [-(2**17), -(2**16) - 1, -(2**16), 2**16 - 1, 2**16, 2**17 - 1])
+def test_narrow_product_at_the_limits_of_a_small_left_operand(a_value, bit_count):
+    words = 2**62 + np.array([-(2**28) - 1, -(2**28), 2**28 - 1, 2**28, 2**44 - 1, 2**45 - 1])
+    a, b = np.full((9, 259), a_value), np.tile(np.resize(words, 13), (259, 1))
+    assert not ((matmul(a, b, bit_count) - a @ b) << (64 - bit_count)).any()
+
+
 @pytest.mark.parametrize("bits", [20, 63])
 def test_every_layout_at_the_algorithm_boundaries(bits):
     for row_count, depth, column_count in itertools.product([0, 1, 2, 3, 4, 5, 8, 41], repeat=3):

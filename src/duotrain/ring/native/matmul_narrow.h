@@ -53,6 +53,8 @@ multiply_narrow_tile(const Vector *a, const Vector *b, DepthBlock block, Tile ti
  * and one with four 16-bit limbs. The right operand has its limbs in the opposite order. */
 #define LOW_LIMB_BITS 31
 
+typedef uint32_t HalfVector __attribute__((vector_size(32)));
+
 INLINE int get_narrow_bit_limit(void) { return LOW_LIMB_BITS + 16; }
 
 INLINE Vector join_short_limbs(Vector value, bool is_left) {
@@ -74,32 +76,38 @@ INLINE void prepare_narrow_strip(Vector *strip, DepthBlock block, bool is_left) 
     strip[block.strip_size - 1] = correction;
 }
 
+/* Adds to the tile 2**shift times the sums of products of 16-bit limbs, modulo 2**(shift + 16).
+ * Every `step`-th vector of the strips from `start` to `stop` has four limbs per word. */
+INLINE void add_short_products(const Vector *a, const Vector *b, DepthBlock block, ptrdiff_t start,
+                               ptrdiff_t stop, int step, int shift, int vector_count, Tile tile) {
+    HalfVector sums[TILE_ROWS][FLOAT_TILE_VECTORS] = {0};
+    for (ptrdiff_t index = start; index < stop; index += step) {
+        FOR_EACH_TILE_VECTOR(row, vector, vector_count) {
+            __m256i limbs = _mm256_set1_epi64x(*get_packed_element(a, block, row, index));
+            sums[row][vector] +=
+                (HalfVector)_mm256_madd_epi16(limbs, (__m256i)b[vector * block.strip_size + index]);
+        }
+    }
+    FOR_EACH_TILE_VECTOR(row, vector, vector_count) {
+        __asm__("" : "+x"(sums[row][vector])); /* GCC would keep a second copy for the cast. */
+        Vector halves = (Vector)sums[row][vector];
+        tile[row][vector] += (halves + (halves >> 32)) << shift;
+    }
+}
+
 INLINE void multiply_narrow_tile(const Vector *a, const Vector *b, DepthBlock block, Tile tile) {
-    __m256i sums[TILE_ROWS][TILE_VECTORS] = {0};
+    Vector sums[TILE_ROWS][TILE_VECTORS] = {0};
     for (ptrdiff_t index = 0; index < block.depth; index += 2) {
         FOR_EACH_TILE_VECTOR(row, vector, TILE_VECTORS) {
             __m256i factors = (__m256i)(*get_packed_element(a, block, row, index) +
                                         b[vector * block.strip_size + index]);
-            __m256i products = _mm256_mul_epu32(factors, _mm256_srli_epi64(factors, 32));
-            sums[row][vector] = _mm256_add_epi64(sums[row][vector], products);
+            sums[row][vector] += (Vector)_mm256_mul_epu32(factors, _mm256_srli_epi64(factors, 32));
         }
     }
     FOR_EACH_TILE_VECTOR(row, vector, TILE_VECTORS) {
-        tile[row][vector] = (Vector)sums[row][vector] - get_correction(a, b, block, row, vector);
-        sums[row][vector] = _mm256_setzero_si256();
+        tile[row][vector] = sums[row][vector] - get_correction(a, b, block, row, vector);
     }
-    for (ptrdiff_t index = 1; index <= block.depth; index += 2) {
-        FOR_EACH_TILE_VECTOR(row, vector, TILE_VECTORS) {
-            __m256i limbs = _mm256_set1_epi64x(*get_packed_element(a, block, row, index));
-            __m256i products =
-                _mm256_madd_epi16(limbs, (__m256i)b[vector * block.strip_size + index]);
-            sums[row][vector] = _mm256_add_epi32(sums[row][vector], products);
-        }
-    }
-    FOR_EACH_TILE_VECTOR(row, vector, TILE_VECTORS) {
-        Vector cross = (Vector)sums[row][vector];
-        tile[row][vector] += (cross + (cross >> 32)) << LOW_LIMB_BITS;
-    }
+    add_short_products(a, b, block, 1, block.depth + 1, 2, LOW_LIMB_BITS, TILE_VECTORS, tile);
 }
 
 #else
@@ -112,6 +120,6 @@ INLINE void prepare_narrow_strip(Vector *strip, DepthBlock block, bool is_left) 
 }
 
 INLINE void multiply_narrow_tile(const Vector *a, const Vector *b, DepthBlock block, Tile tile) {
-    multiply_word_tile(a, b, block, 0, TILE_VECTORS, tile);
+    multiply_word_tile(a, b, block, tile);
 }
 #endif
