@@ -104,6 +104,8 @@ class Consortium(msgspec.Struct, frozen=True):
     helper: Server
     silos: tuple[Silo, ...]
     run: RunTable = DEFAULT_RUN_TABLE
+    single_host: bool = False
+    """Whether all nodes share one machine. The addresses cannot show that, because of tunnels."""
 
     def __post_init__(self) -> None:
         sorted_silos = tuple(sorted(self.silos, key=lambda silo: silo.name))
@@ -162,6 +164,7 @@ class _Document(msgspec.Struct, forbid_unknown_fields=True):
     helper: _ServerTable
     silos: tuple[Silo, ...] = ()
     run: RunTable = DEFAULT_RUN_TABLE
+    single_host: bool = False
 
 
 def parse_address(text: str) -> Address:
@@ -212,7 +215,7 @@ def load_consortium(path: Path) -> Consortium:
             raise ConfigError(f"expected version = {FORMAT_VERSION}, found {version}")
         document = msgspec.convert(tables, _Document)
         servers = document.orchestrator.parse_addresses(), document.helper.parse_addresses()
-        return Consortium(*servers, document.silos, document.run)
+        return Consortium(*servers, document.silos, document.run, document.single_host)
     except OSError as error:
         raise ConfigError(f"cannot read the consortium file {path}: {error.strerror}") from error
     except (tomllib.TOMLDecodeError, RecursionError) as error:
@@ -228,6 +231,8 @@ def write_consortium(path: Path, consortium: Consortium) -> None:
     Certificates are TOML literal strings, which tomllib parses without a loop over characters.
     """
     lines = [f"version = {FORMAT_VERSION}"]
+    if consortium.single_host:
+        lines.append("single_host = true")
     if run_fields := msgspec.to_builtins(consortium.run):
         lines += ["", "[run]"]
         lines += (f"{key} = {json.dumps(value)}" for key, value in run_fields.items())

@@ -268,6 +268,7 @@ class Launcher:
             create_server(HELPER),
             tuple(Silo(name, certificates[name]) for name in silo_names),
             msgspec.structs.replace(table, release_step=release_step),
+            single_host=True,
         )
 
     def _create_nodes(self) -> list[Node]:

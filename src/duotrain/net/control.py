@@ -19,13 +19,14 @@ class ConsortiumSummary(msgspec.Struct, frozen=True):
     worker_count: int = 0
     party_digest: bytes = b""
     run: RunTable = DEFAULT_RUN_TABLE
+    single_host: bool = False
 
 
 def summarize_consortium(consortium: Consortium) -> ConsortiumSummary:
     parties = [(party.name, role) for party, role in consortium.iterate_parties()]
     party_digest = hashlib.sha256(msgspec.msgpack.encode(parties)).digest()
     counts = len(consortium.silos), len(consortium.helper.workers)
-    return ConsortiumSummary(*counts, party_digest, consortium.run)
+    return ConsortiumSummary(*counts, party_digest, consortium.run, consortium.single_host)
 
 
 def check_consortium_summary(own: ConsortiumSummary, peer: ConsortiumSummary) -> None:
@@ -39,6 +40,8 @@ def check_consortium_summary(own: ConsortiumSummary, peer: ConsortiumSummary) ->
         subject = "their parties: one has a wrong name or a wrong role"
     elif difference := own.run.describe_difference(peer.run):
         subject = difference
+    elif own.single_host != peer.single_host:
+        subject = "the key single_host"
     else:
         return
     raise ProtocolError(

@@ -37,7 +37,8 @@ def merge_certificates(running: Consortium, loaded: Consortium) -> Consortium:
         return msgspec.structs.replace(party, certificates=certificates[party.name])
 
     servers = update_party(running.orchestrator), update_party(running.helper)
-    return Consortium(*servers, tuple(update_party(silo) for silo in running.silos), running.run)
+    silos = tuple(update_party(silo) for silo in running.silos)
+    return Consortium(*servers, silos, running.run, running.single_host)
 
 
 def refresh_certificates(options: NodeOptions) -> NodeOptions:

@@ -42,6 +42,8 @@ MAX_SILO_PART_SIZE = 2**18
 STEP_PART_SIZE, STEP_PART_COUNT = 25_000, 8
 """A slow silo downloads one part of a step's sum while it uploads the next. So that sum has parts
 of at most this size, or at least this many."""
+MIN_LARGE_SHARD_SIZE = 24_000
+MIN_LARGE_PART_SIZE, LARGE_PART_COUNT = 40_000, 4
 
 STOPPING_WORDS = 3
 """A checkpoint ends with the two words of the early stopping state and its decision."""
@@ -84,10 +86,18 @@ class SplitModel:
 
     worker_count sets the division into shards and parts; 0 means no division. Without
     prefers_fusing, the server layers run one by one if their plan allows it, as in the reference.
+    With has_large_parts, there are fewer shards and parts, and they have different owners.
     """
 
-    def __init__(self, job: Job, worker_count: int = 1, prefers_fusing: bool = True) -> None:
+    def __init__(
+        self,
+        job: Job,
+        worker_count: int = 1,
+        prefers_fusing: bool = True,
+        has_large_parts: bool = False,
+    ) -> None:
         self.worker_count = worker_count
+        self._has_large_parts = has_large_parts
         self.job = job
         self.silo = create_silo_model(job)
         self.silo_optimizer = SiloOptimizer(job, self.silo.gradient_fraction_bits)
@@ -145,9 +155,12 @@ class SplitModel:
         """Whether the servers make a plan final once its sum is complete, and then send seeds."""
         is_sgd = isinstance(job.training.optimizer, SgdSpec)
         min_size = MIN_SHARD_SIZE if is_sgd else MIN_ADAM_SHARD_SIZE
+        min_size = MIN_LARGE_SHARD_SIZE if has_large_parts else min_size
         shard_count = self._count_parts(self.server.layout.size, min_size, MAX_SHARD_SIZE)
         self.shards = create_shards(self.server.plan.linears, self.fused, shard_count)
-        part_count = max(1, len(self.shards), self._count_silo_parts(self.silo_sum_size))
+        silo_part_count = self._count_silo_parts(self.silo_sum_size)
+        self._first_part_owner = len(self.shards) if has_large_parts and silo_part_count > 1 else 0
+        part_count = max(1, len(self.shards), self._first_part_owner + silo_part_count)
         self.owner_count = min(part_count, max(1, worker_count))
         """The number of owners of shards or parts, at most one per worker. The last runs checks."""
         max_shard_count = 1 if self.shared_loss is None else MAX_STREAMED_SHARD_COUNT
@@ -254,7 +267,8 @@ class SplitModel:
                 if kind == "validation":  # One task needs all limbs, so the first part has them.
                     count = 1 if self.hides_logits else min(count, size // get_sums_size(self.job))
                 spans = split_evenly(size, count)
-                owners = list(map(self.get_owner_index, range(len(spans))))
+                first_owner = self._first_part_owner if kind == "step" else 0
+                owners = [self.get_owner_index(first_owner + index) for index in range(len(spans))]
             else:
                 spans, owners = [slice(0, size)] * bool(size), [self.owner_count - 1] * bool(size)
             self._parts[kind, name] = [
@@ -301,6 +315,8 @@ class SplitModel:
         return SumPart(name, index, span, owner_index, parity if self.job.mode == "secure" else 0)
 
     def _count_silo_parts(self, size: int, max_size: int = MAX_SILO_PART_SIZE) -> int:
+        if self._has_large_parts:
+            return count_parts(size, LARGE_PART_COUNT, MIN_LARGE_PART_SIZE, MAX_SILO_PART_SIZE)
         return self._count_parts(size, MIN_SILO_PART_SIZE, min(max_size, MAX_SILO_PART_SIZE))
 
     def _count_parts(self, size: int, min_size: int, max_size: int) -> int:

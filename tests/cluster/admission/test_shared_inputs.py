@@ -66,6 +66,12 @@ def test_node_with_another_bank_list_is_refused(tmp_path, name):
         verify_refusal_and_recovery(run, name, path, "differ in their parties")
 
 
+def test_node_with_another_value_of_single_host_is_refused(tmp_path):
+    with start_run(create_workspace(tmp_path, (100, 100))) as run:
+        path = write_other_consortium(run, single_host=True)
+        verify_refusal_and_recovery(run, "bank-001", path, "differ in the key single_host")
+
+
 def test_coordinator_with_another_worker_count_is_refused(tmp_path):
     with start_run(create_workspace(tmp_path, (100, 100)), worker_count=2) as run:
         servers = {

@@ -7,6 +7,10 @@ import numpy as np
 import pyarrow.csv
 import pytest
 
+from duotrain.config.consortium import load_consortium
+from duotrain.config.job_file import load_job
+from duotrain.training.model import SplitModel, Sum
+from duotrain.training.placement.topology import MIN_LARGE_PART_WORKER_COUNT, prefers_large_parts
 from support.cluster_harness import create_table, create_workspace, wait_until, write_silos
 from support.fault_injection.control import Control
 from support.scale_harness import list_layers
@@ -59,6 +63,30 @@ def test_every_cut_gives_the_digest_of_the_whole_table(
         last_counts = [[*step["row_counts"].values()][-1] for step in workspace.read_log()]
         assert row_counts[-1] == 1
         assert sum(last_counts) in (3, 4)  # Once per epoch, so it is absent from most batches.
+
+
+@pytest.mark.parametrize("policy", ["wait", "defer"])
+def test_large_parts_on_their_own_workers_do_not_change_the_digest(tmp_path, policy):
+    job = {
+        "model": {"silo": list_layers(200, 256), "server": list_layers(100, 1)},
+        "training": {
+            "steps": 6,
+            "checkpoint_interval": 4,
+            "max_grad_norm": 0.1,
+            "straggler_policy": policy,
+            "min_contributing_silos": 1,
+        },
+    }
+    workspace = create_workspace(tmp_path, (200, 150), job)
+    result = workspace.run_cluster(worker_count=MIN_LARGE_PART_WORKER_COUNT)
+
+    assert result["model_digest"] == workspace.compute_reference_digest(replay=True)
+    assert prefers_large_parts(load_consortium(workspace.run_directory / "consortium.toml"))
+    model = SplitModel(
+        load_job(workspace.job_path), MIN_LARGE_PART_WORKER_COUNT, has_large_parts=True
+    )
+    parts = [*model.list_parts("step", Sum.SERVER), *model.list_parts("step", Sum.SILO)]
+    assert [part.owner_index for part in parts] == [0, 1, 2, 3]
 
 
 @pytest.mark.parametrize(("worker_count", "silo_process_count"), [(1, 1), (1, 3), (3, 2)])

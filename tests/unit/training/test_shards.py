@@ -8,6 +8,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from duotrain.mpc.plain import PlainEngine, run_immediately
+from duotrain.nn.metrics.summary import get_reduced_size
 from duotrain.protocol.data_messages import TaskId
 from duotrain.training import model as model_module
 from duotrain.training.model import SplitModel, Sum
@@ -35,10 +36,11 @@ def draw_models(draw):
     )
     min_size = draw(st.integers(1, 40))
     max_size = min_size * draw(st.integers(1, 8))
-    limits = {f"MIN_{name}_SIZE": min_size for name in ("SHARD", "ADAM_SHARD", "SILO_PART")}
+    names = "SHARD", "ADAM_SHARD", "SILO_PART", "LARGE_SHARD", "LARGE_PART"
+    limits = {f"MIN_{name}_SIZE": min_size for name in names}
     limits |= {f"MAX_{name}_SIZE": max_size for name in ("SHARD", "SILO_PART")}
     with mock.patch.multiple(model_module, **limits):
-        model = SplitModel(job, worker_count=draw(st.integers(1, 9)))
+        model = SplitModel(job, draw(st.integers(1, 9)), has_large_parts=draw(st.booleans()))
         for kind in KINDS:
             model.list_parts(kind, Sum.SILO)  # The model keeps these parts.
     return model
@@ -87,6 +89,8 @@ def test_released_parts_use_disjoint_words_of_the_mask(model, kind):
     size = model.get_sum_sizes(kind).get(Sum.SILO, 0)
     size += kind == "step" and model.clipper is not None and model.silo.layout.size > 0
     size += 3 * model.refined_class_count * (kind == "validation")
+    if kind == "validation" and model.hides_logits:
+        size = get_reduced_size(model.job)
     indexes = [index for part in parts for index in range(part.span.start, part.span.stop)]
     assert indexes == list(range(size))
 

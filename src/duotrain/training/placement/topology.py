@@ -20,6 +20,7 @@ MAX_ROUTE_COUNT = 16
 MAX_UNGROUPED_SILO_COUNT = 32
 MAX_BALANCED_SILO_COUNT = 256
 """With worker weights, each of a silo's processes keeps a connection to every worker."""
+MIN_LARGE_PART_WORKER_COUNT = 7
 MAX_WORKER_WEIGHT = 4
 CHUNK_ROW_COUNT = 144
 """Two chunks per route overlap the upload of one with the download of the other."""
@@ -62,6 +63,17 @@ def prefers_direct_reveals(consortium: Consortium) -> bool:
 
 def _count_worker_hosts(consortium: Consortium) -> int:
     return max(len({worker.host for worker in server.workers}) for server in consortium.servers)
+
+
+def prefers_large_parts(consortium: Consortium) -> bool:
+    """Return whether fewer messages save more time than more owners would.
+
+    All workers exchange messages with each owner, and on one host those compete with the rows for
+    the cores (journal/host-messages.md). With many silos, the sums need all workers.
+    """
+    has_many_workers = len(consortium.helper.workers) >= MIN_LARGE_PART_WORKER_COUNT
+    has_few_silos = len(consortium.silos) <= MAX_UNGROUPED_SILO_COUNT
+    return consortium.single_host and has_many_workers and has_few_silos
 
 
 def list_worker_machines(consortium: Consortium) -> list[list[int]]:
