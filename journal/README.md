@@ -136,6 +136,7 @@ time, and [docs/](../docs) describes the product. [bugs/](bugs) has one entry pe
 
 - [Speed on one machine](single-host.md)
 - [Processor time per step](processor-time.md)
+- [Fewer messages on one host](host-messages.md)
 - [A silo's plaintext work](silo-kernels.md)
 - [Page faults on array temporaries](allocator.md)
 - [Memory of large server models](server-memory.md)

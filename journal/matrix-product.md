@@ -171,3 +171,37 @@ of the depth needs 8 instructions per 48 MAC instead of 9, half of them multipli
 - **Removing GCC's register copies** from the inner loops, 8 of 32 instructions in one, changed nothing.
 - **Counted, not built:** 8-bit cross terms for up to 38 bits (10 instructions), and two `vpmulld` products with an 11-bit limb for 43 bits (10 on Zen 3, 12 on Intel).
   Each would save at most 2% to 4% of a step. One level of Strassen's algorithm would save about 6% of a product of this size.
+
+## Later: Zen 3 under load
+
+The earlier AVX2 trials ran on an Intel processor or on one idle core. On a 32-core Zen 3, 24 processes multiplied at once, each after evicting its L2 cache.
+That takes a third off every kernel, presumably because virtual cores share a physical one. Median GMAC/s:
+
+| Rows x depth x columns | Operand bits, ring | Alone: before | After | 24 at once: before | After |
+|---|---|---|---|---|---|
+| 250 x 256 x 512 | 20, 18, 64 | 18.4 | 20.6 | 12.3 | 14.7 |
+| 250 x 512 x 256, `B.T` | 20, 18, 64 | 19.8 | 19.2 | 12.6 | 14.3 |
+| 250 x 512 x 128 | 64, 64, 37 | 12.5 | 12.7 | 7.4 | 7.9 |
+| 250 x 128 x 513, `B.T` | 64, 64, 43 | 12.0 | 13.1 | 7.2 | 7.9 |
+| 512 x 250 x 128, `A.T` | 64, 64, 43 | 12.7 | 13.0 | 7.2 | 7.8 |
+| 512 x 250 x 128, `A.T` | 16, 64, 43 | 12.5 | 14.0 | 7.5 | 10.4 |
+
+| Change, by itself under load | Before | After |
+|---|---|---|
+| A float64 tile of 4 x 12 instead of 4 x 8 | 13.0 | 14.5 |
+| With that tile, the columns of `b` stay in L1 instead of the rows of `a` | 15.1 | 17.2 |
+| One function per tile kernel, with accumulators that GCC does not copy (narrow) | 7.2 | 7.8 |
+| `matmul_split.h` for a dealer's small rows: float64 for 29 bits and 16-bit products for the rest | 7.9 | 10.4 |
+
+The first two rows are from another machine than the table above, and the second's variants also had other block sizes. The final kernel did not
+reproduce 17.2. By these rates a step saves about 60 of 1,900 ms, which a whole run cannot resolve. AVX-512 kept its speed on an Intel Xeon.
+
+| Failed | Alone | Under load |
+|---|---|---|
+| Karatsuba on 16-bit limbs, 10 instructions per 16 MAC instead of 12, up to 45 bits | 7 to 11, against 9 to 12 | 6.6 to 7.9, against 8.0 |
+| Three 16-bit products for a small left operand | 14 to 17 | 10 to 12. It needs shallow blocks above 43 bits |
+| float64 with two 16-bit cross terms for 37 bits | 11.0, against 12.7 | 8.5, against 7.9 |
+| Prefetching the output tile | No change | 10.7, against 12.9 |
+| Unrolling the float64 loop twice | 15.2, against 20.5 | 12.6, against 14.3 |
+
+Wrong guess: that the 512 KiB block of `b`, which fills Zen 3's L2 cache, was the limit. Blocks of 128 columns changed nothing.

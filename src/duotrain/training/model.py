@@ -86,7 +86,7 @@ class SplitModel:
 
     worker_count sets the division into shards and parts; 0 means no division. Without
     prefers_fusing, the server layers run one by one if their plan allows it, as in the reference.
-    With has_large_parts, there are fewer shards and parts, and they have different owners.
+    With has_large_parts, a job with a silo sum has fewer shards and parts, on different owners.
     """
 
     def __init__(
@@ -97,7 +97,6 @@ class SplitModel:
         has_large_parts: bool = False,
     ) -> None:
         self.worker_count = worker_count
-        self._has_large_parts = has_large_parts
         self.job = job
         self.silo = create_silo_model(job)
         self.silo_optimizer = SiloOptimizer(job, self.silo.gradient_fraction_bits)
@@ -155,6 +154,7 @@ class SplitModel:
         """Whether the servers make a plan final once its sum is complete, and then send seeds."""
         is_sgd = isinstance(job.training.optimizer, SgdSpec)
         min_size = MIN_SHARD_SIZE if is_sgd else MIN_ADAM_SHARD_SIZE
+        self._has_large_parts = has_large_parts = has_large_parts and self.trains_silo_weights
         min_size = MIN_LARGE_SHARD_SIZE if has_large_parts else min_size
         shard_count = self._count_parts(self.server.layout.size, min_size, MAX_SHARD_SIZE)
         self.shards = create_shards(self.server.plan.linears, self.fused, shard_count)
