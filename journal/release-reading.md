@@ -57,3 +57,7 @@ No schedule below had a violation or a stall. The first row ran while the fixes 
 | Combined, with sliced sparse tables | 100 | 925 activations, 466 lost nodes, 127 loads of a checkpoint or snapshot |
 | Sliced tables with damaged disks, continued runs and best weights | 100 | 49 restores of both servers, 438 loads |
 | Streamed jobs with early ends and rewinds | 100 | 143 restores of both servers, 691 exports |
+| With a preemption after half of all iterations, in place of 5%: 232 ordinary, 116 wide, 115 streamed and 117 combined | 580 | 227 restores of both servers, 1,033 activations, 190 top-ups |
+| Seeds 0 to 299, ordinary and wide, on the final code | 600 | |
+
+None of the faults above was reproduced on real processes, except the one that the first version of the cancellation added.
