@@ -6,3 +6,95 @@ A killed process keeps the page cache, so one machine cannot show a missing fsyn
 and the pipelined commit survive real power losses of one, several and all machines, while steps are streamed, deferred and exported?
 And does a coordinator's memory level off with 60 banks, which are too many processes for one shared machine? Eight machines of 4 cores are the fewest
 that give each server two machines, and put no majority of the banks on one.
+
+## The promises
+
+A model that wrote none of the product listed them from the documents. [The checker's README](../checker/README.md#promises-and-checks) has every
+check with its evidence, and the promises that it cannot see. These are P1 to P7, and what this release added to them:
+
+| Promise | Source | Check | Aimed at by |
+|---|---|---|---|
+| P1: no reported step is lost, changed or reported early | [Promises](../docs/promises.md) | `reported_steps`, `durability`, `agreement` | Every run; power losses |
+| P2: strict order, and the reference's model at every bank | The same | `order`, `records`, `digests` | Every run |
+| P3: no plaintext in a server's files | The same | `plaintext` | Every run, and its backups |
+| P4: no seed or attempt ID repeats | The same | `randomness`, `audits` | Every run |
+| P5: no partial batch, and the bounds of deferral | The same | `batches`, `absences`, `deferral`, `privacy_bounds` | Every run |
+| P6 and P7: one model, at an allowed step, of the agreed job | The same | `consent`, `attempts` | `early-release`, `exports`, `rewound-release` |
+| A takeover needs no operator and loses no step, also at both servers and with old disks | [Standbys](../docs/standby-coordinators.md) | `completeness`, `durability` | `streaming`, `lost-disks` |
+| An abort discards the streamed material | [Streaming](../docs/streaming.md) | `randomness`, `digests` | `streaming`, `streaming-defer` |
+| A lost worker changes no result, also during a top-up | [Lost workers](../docs/lost-workers.md) | `digests`, `batches` | `top-ups` |
+| An overflow costs a retry, and no narrow step follows | [Narrow sums](../docs/threat-model.md#narrow-sums) | `narrow_sums`, `digests` | `overflow`, `overflow-defer` |
+| Both servers' loss halts the run until a rewind, after which a private job only repeats its release | [Recovery](../docs/recovery.md), [Releases](../docs/releases.md) | `rewinds`, `consent` | `rewinds`, `private-rewinds`, `rewound-release` |
+| A run of 0.2.0 resumes with its digest | [Compatibility](../docs/compatibility.md) | All | `upgrade`, `upgrade-defer`, `upgrade-private` |
+| A confirmed submission is never lost, starts only with every approval, and trains once | [Agents](../docs/agents.md#faults-and-trust) | `benchmarks/agent_faults.py` | Concurrent runs |
+| A server's memory is bounded | [Storage](../docs/storage.md#what-grows-with-the-step-count) | `resources`, `memory_growth` | 60 banks under `defer` |
+
+## Method
+
+The checker records `/health`, `/metrics`, `status`, `log`, the events, the banks' heads and models, and each seed's fingerprint while the faults occur.
+It compares them with the final chain and its central replay. It does not see messages inside TLS.
+
+- **Scenarios** ran one at a time on machines of 4 cores, with 4 to 20 banks, the `demo` model and batches of 256 rows.
+- **Power losses** hit three jobs at once on the eight machines: a private one, `defer` with 10 banks and a planted overflow, and one with an export every
+  10 steps. About every 12 s, one or all machines lost their unsynced writes, or one could send nothing for 5 s. `random-faults` ran on each beside that.
+- The four timing checks did not count, because the machines were oversubscribed and the one-way partitions had no `note`.
+
+## Findings
+
+No run lost or changed a step, gave a wrong model, repeated a seed or stored plaintext.
+
+1. **After a rewind's approval, a silo reported an abandoned step as committed**, in the state `training`, until its first new record. A node resumed
+   that number from its last status file. The file now has the rewind count. Test: `test_silo_reports_no_abandoned_step_after_the_approval`.
+2. **Each aborted attempt left up to 5 MB at a coordinator until a full garbage collection.** See [below](#a-coordinators-memory).
+3. **`audit` reports a finding for a coordinator that was active, went down and missed the end**, because its directory has no standby marker. That hit
+   3 of the first 20 runs on other machines. `local` marks such a directory. For a deployment, the runbook now says to leave it out.
+4. `term.v1` gained a field that `docs/storage.md` lacked. The scan refuses any undocumented byte, so it failed every run with standbys until both were updated.
+5. A replaced coordinator that restarts with the final export showed `finishing` with step 298 of 300, from its old status file. Left as it is.
+
+These alarms were the checker's own:
+
+| Alarm | Cause |
+|---|---|
+| Payloads that are not uniform | A narrow sum's high bits are 0. Earlier checks missed that, because the end of a run prunes those payloads. The scan now tests their low 48 bits, and reads the backups too |
+| A commit without a bank, just after the helper's restart | The servers confirmed a record that the orchestrator had decided before the crash |
+| A standby without fingerprints | It had never been active |
+| A standby reported steps up to 0.131 s before their commit, 36 times | Its clock was 0.170 s behind the active coordinator's, by a UDP exchange with a round trip of 2 ms. The default limit is 0.1 s. With the measured offset as `--clock-skew`, the same records pass |
+
+The first `top-ups` scenario passed without one top-up, which only a counter in a copy of the source showed. With 10 banks, a late bank's rows change most
+other counts. With 20 banks and pauses of the 8 smallest, a run had 8 top-ups, and a fault ended 4 of them.
+
+## A coordinator's memory
+
+All runs used `defer` and the benchmark model, unless stated. *Live* bytes are those of glibc's `mallinfo2`.
+
+| Run | Helper's coordinator |
+|---|---|
+| 16 banks, a pause every 3 s | Resident: 118 MiB at step 217, 168 at 837, 173 at 3,031, 195 at 5,595. Its standby stayed at 89 to 97 |
+| 10 banks, a forced collection every 12 s, or 7 aborts | It freed 30 to 38 MiB each time, and 51 to 58 stayed live |
+| The same with the fix | It freed under 1 MiB |
+| With the fix: `demo`, 12 banks, 2,819 steps and 224 faults of banks | Live after a collection: 17,071 KiB at first, and 17,537 at the end |
+| With the fix: 60 banks on the eight machines, 476 faults of banks | Resident: 165 MB at step 172, 203 at 599, 207 at 1,140, 222 at 2,135, 235 at 2,615 |
+
+A cancelled task keeps its `CancelledError` until someone retrieves it. The traceback's frames held the attempt's arrays, in a cycle with the task. The collector counts
+objects and not bytes, so it seldom reached them. `discard_futures` now retrieves the error. A forced collection after each abort was rejected, because it would delay the retry.
+Test: `test_discarded_task_keeps_no_local_variable_alive`.
+
+**The resident memory with 60 banks had not levelled off when that run was stopped at step 2,615**, so its digest was not checked either. From step 933 on, the three threads' malloc arenas
+grew from 33 to 47 MiB, the touched part of the main heap from 83 to 97 MiB within an unchanged size, and the other anonymous mappings by about 1 MiB.
+With the flat live bytes of the smaller runs, that suggests fragmentation and no leak. At that rate, 17 MB per 1,000 steps with a fault every 5 or 6 steps, a run would reach 2 GB after about 100,000 steps.
+
+## Counts
+
+A *term* is a `begin_term` event, at a start, a takeover or a standby's return. A power loss of all machines counts as eight, and each hit all running jobs.
+
+| Commit | Check | Runs | Steps | Kills, SIGTERM, pauses | Emptied, restored | Power losses | Terms | Rewinds, upgrades, overflow warnings | Seeds compared | Violations |
+|---|---|---|---|---|---|---|---|---|---|---|
+| 1c9f0982 and renames | Power losses | 3 | 11,000 | 26, 34, 60 | 27, 0 | 49 | 65 | 0, 0, 2 | 160,476 | Finding 3, once |
+| After 9cfd5274 | Scenarios | 17 | 11,263 | 158, 49, 202 | 50, 0 | 0 | 233 | 5, 3, 9 | 170,627 | Finding 3, twice |
+| Just before b4fcca01 | Power losses | 3 | 6,500 | 6, 13, 34 | 18, 0 | 21 | 36 | 0, 0, 2 | 100,585 | Finding 4 |
+| 7cd3cac9 | Scenarios | 14 | 9,200 | 205, 62, 184 | 89, 27 | 0 | 228 | 5, 3, 6 | 154,363 | None |
+
+The power losses came with 16 one-way partitions. A fifteenth scenario of the last row, `private-lost-disks`, was at step 675 when its machine was returned. With the same seed on 83c5b4c3, it passed on the development machine, with 64 faults.
+About 25 earlier scenarios, which developed the checker, are not counted. Finding 1 came from them.
+
+`agent_faults.py` ran once, with 2 banks and two runs at a time: 37 faults, 27 submissions of which 26 were confirmed, 8 approved and 31 withheld runs, 17 digests and no violation.
