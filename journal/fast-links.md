@@ -7,6 +7,7 @@
 1. Which messages set the step time of `constrained` and of Adam? Neither has been traced.
 2. Which of `regional`'s two cycles can be shortened, and by what?
 3. Do more parts per sum, a wider sum window and priority for slow banks' tasks help `continental` too? That needs 55 more machines.
+4. Which ratios to 0.2.0 does the release have? `continental` and the 14-bank profiles run at the same time, on 90 machines that are not selected.
 
 The method is that of [the slow banks' chain](tail-losses.md#method), which also answers the questions about Adam and `continental`.
 
