@@ -42,3 +42,17 @@ a stall of the bank's host. The delay fits a lost last segment: TCP sends its ow
 
 A probe is the existing heartbeat frame, so the protocol is unchanged. Probes are sent only for 2 s after a bank has limited the connection's rate or held a part, so fast links have none.
 Kernel settings cannot replace them: Linux has no socket option for its probe's delay.
+
+## Independent test
+
+No fault was found. The emulated runs had 0.5 to 2% loss on two banks' links, on one loaded machine.
+
+| Check | Result |
+|---|---|
+| `wait`, with a killed, a stopped and a throttled worker, under BBR and CUBIC | The reference's digest in both runs |
+| `defer`, with links that stall for 1.5 s, a throttled bank and a killed worker | 6 aborts, 6,644 probes, 2,725 contended turns and one cancelled turn. The digest of the log's replay |
+| 12,145 random cancellations of tasks that wait for a turn | No task or lock remained |
+| A close, an abort and a reset with a pending probe; heartbeats between a message's fragments | No timer or exception remained. The payload was equal, and a heartbeat did not count as an answer to a Ping |
+| A link that falls to 10 Mbit/s under CUBIC, three pairs, in steps per minute | Before the fall, 40, 38 and 38 without these changes, and 45, 47 and 44 with them. After it, 9, 12 and 12 against 9, 10 and 12 |
+
+After that fall, the longest gap was 8 to 17 s in both versions, and 1 of 3 old and 2 of 3 new runs had an abort. The one that was examined was the slow bank's disconnection. Its cause was not traced.
