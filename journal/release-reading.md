@@ -61,3 +61,29 @@ No schedule below had a violation or a stall. The first row ran while the fixes 
 | Seeds 0 to 299, ordinary and wide, on the final code | 600 | |
 
 None of the faults above was reproduced on real processes, except the one that the first version of the cancellation added.
+
+## A takeover with an empty disk
+
+`test_random_faults_lose_no_step[6]` failed on 31f60464 with "helper.1 takes over without a confirmed record". The check was wrong, and no step was lost.
+
+1. `helper.1`, active in term 3 with every confirmed record, lost its link to `helper` and asked for votes.
+2. The test emptied its disk 3 ms later. It counted as redundant, because no vote had arrived.
+3. The banks elected it. A full disk kept the new process from connecting to `helper`, so it took over with those votes and no record.
+
+An elected coordinator that loses its disk is meant to do that, and then copies the other server's chain. The check allowed it only where a scripted test said so.
+Later commits only shifted the schedule: a scripted version of the sequence failed on both 31f60464 and 83c5b4c3.
+
+| Option | Result |
+|---|---|
+| Refuse votes that an earlier process requested | The banks vote once per term, so the run would wait for the other coordinator, which may be lost for good |
+| Empty no disk during an election | The schedules would no longer reach this case |
+| **Chosen:** after a disk loss, check the record count of the request, in that term only | The faults and seeds are the same, and every mutant is still detected. Seed 6 passes on 31f60464 with the reference's model |
+
+`tests/simulation/test_inherited_votes.py` has the sequence with empty and old disks. At one server, training continues. At both, the run halts with
+"The servers lack record", and continues from the standbys' chains after a restart.
+
+| Schedules | Count | Violations |
+|---|---|---|
+| That test's, seeds 7000 to 7399 on 83c5b4c3, with the old check | 400 | 0 |
+| The same faults, but each disk is emptied up to 12 ms after a cut of its replica link, with the old check | 120 | 44, all this message |
+| Those, with the new check | 120 | 0 |

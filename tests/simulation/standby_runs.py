@@ -18,9 +18,14 @@ class StandbyRun(scripted.ScriptedRun):
         super().__init__(world)
         self._failovers = {}
         self._confirmed_counts = [0, 0]
+        self._vote_requests, self._lost_vote_requests = {}, {}
+        """Per node, the last (term number, record count) since and before `replace_disk`."""
 
     def observe_failover(self, failover):
-        """At most one coordinator of a server is alone, and it lacks no confirmed record."""
+        """At most one coordinator of a server is alone, and it lacks no confirmed record.
+
+        Votes remain valid after a disk loss, so in their term the request's record count applies.
+        """
         process, checker = get_current_process(), self.world.checker
         if process is None or not process.is_alive:
             return
@@ -30,8 +35,13 @@ class StandbyRun(scripted.ScriptedRun):
         alone_count = sum(replica._terms.is_alone for replica in replicas)
         checker.require(alone_count < 2, f"both coordinators of {node.party_name} are alone")
         counts, ledger = self._confirmed_counts, failover._ledger
+        if (role := failover._roles.role).candidate_record_count is not None:
+            self._vote_requests[node] = role.term_number, role.candidate_record_count
         if failover._terms.is_alone and not was_alone:
             has_records = ledger.record_count + ledger.has_pending_record()
+            term_number, requested_count = self._lost_vote_requests.get(node, (None, 0))
+            if role.is_elected and role.term_number == term_number:
+                has_records = max(has_records, requested_count)
             is_current = has_records >= counts[node.server_index]
             checker.require(is_current, f"{node.name} takes over without a confirmed record")
         for active, other in itertools.permutations(replicas, 2):
@@ -86,7 +96,10 @@ class StandbyRun(scripted.ScriptedRun):
 
     def replace_disk(self, name, image):
         self.lose_node(name, "kill")
-        self.nodes[name].image = image.copy()
+        node = self.nodes[name]
+        node.image = image.copy()
+        if node in self._vote_requests:
+            self._lost_vote_requests[node] = self._vote_requests.pop(node)
         self.restart_node(name)
 
     def is_redundant(self, name):
