@@ -15,6 +15,8 @@ from duotrain.training.placement.shards import Shard, join_shards
 
 EXPORT_PART_WORD_COUNT = 2**19
 """A silo gets an export in parts of this size. The last one is shorter, and may be empty."""
+DRAW_BLOCK_SIZE = 2**15
+"""This many words stay in the L2 cache between the cipher and their sum."""
 
 
 def get_computing_servers(job: Job) -> range:
@@ -82,5 +84,8 @@ def draw_released_mask(
 def draw_sum(seeds: Sequence[Seed], size: int, start_index: int = 0) -> Words:
     total = Stream(seeds[0], start_index).draw_words(size)
     for seed in seeds[1:]:
-        np.add(total, Stream(seed, start_index).draw_words(size), out=total)
+        stream = Stream(seed, start_index)
+        for start in range(0, size, DRAW_BLOCK_SIZE):
+            block = total[start : start + DRAW_BLOCK_SIZE]
+            block += stream.draw_words(len(block))
     return total

@@ -44,6 +44,7 @@ STEP_PART_SIZE, STEP_PART_COUNT = 25_000, 8
 of at most this size, or at least this many."""
 MIN_LARGE_SHARD_SIZE = 24_000
 MIN_LARGE_PART_SIZE, LARGE_PART_COUNT = 40_000, 4
+MAX_LARGE_SUM_SIZE = 2**19
 
 STOPPING_WORDS = 3
 """A checkpoint ends with the two words of the early stopping state and its decision."""
@@ -86,7 +87,7 @@ class SplitModel:
 
     worker_count sets the division into shards and parts; 0 means no division. Without
     prefers_fusing, the server layers run one by one if their plan allows it, as in the reference.
-    With has_large_parts, a job with a silo sum has fewer shards and parts, on different owners.
+    With has_large_parts, a job may have fewer shards and parts, on different owners.
     """
 
     def __init__(
@@ -154,7 +155,9 @@ class SplitModel:
         """Whether the servers make a plan final once its sum is complete, and then send seeds."""
         is_sgd = isinstance(job.training.optimizer, SgdSpec)
         min_size = MIN_SHARD_SIZE if is_sgd else MIN_ADAM_SHARD_SIZE
-        self._has_large_parts = has_large_parts = has_large_parts and self.trains_silo_weights
+        # With clipping, the update waits for the silo sum, so they do not compete for a worker.
+        has_large_parts &= 0 < self.silo_sum_size <= MAX_LARGE_SUM_SIZE and self.clipper is None
+        self._has_large_parts = has_large_parts
         min_size = MIN_LARGE_SHARD_SIZE if has_large_parts else min_size
         shard_count = self._count_parts(self.server.layout.size, min_size, MAX_SHARD_SIZE)
         self.shards = create_shards(self.server.plan.linears, self.fused, shard_count)

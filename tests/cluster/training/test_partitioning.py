@@ -72,7 +72,6 @@ def test_large_parts_on_their_own_workers_do_not_change_the_digest(tmp_path, pol
         "training": {
             "steps": 6,
             "checkpoint_interval": 4,
-            "max_grad_norm": 0.1,
             "straggler_policy": policy,
             "min_contributing_silos": 1,
         },

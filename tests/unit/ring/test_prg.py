@@ -7,6 +7,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 from numpy.testing import assert_array_equal
 
+from duotrain.protocol.sharing import DRAW_BLOCK_SIZE, draw_sum
 from duotrain.ring import prg
 from duotrain.ring.prg import Seed, Stream
 
@@ -67,3 +68,10 @@ def test_public_views_do_not_contain_secrets():
 def test_short_key_is_refused():
     with pytest.raises(ValueError, match="32 bytes, got 16"):
         Seed(bytes(16))
+
+
+@pytest.mark.parametrize("size", [0, 5, DRAW_BLOCK_SIZE, 2 * DRAW_BLOCK_SIZE + 3])
+def test_a_sum_of_streams_does_not_depend_on_its_blocks(size):
+    seeds = [Seed(bytes(32)).derive(index) for index in range(3)]
+    expected = sum(Stream(seed, 7).draw_words(size) for seed in seeds)
+    assert np.array_equal(draw_sum(seeds, size, 7), expected)
