@@ -547,3 +547,21 @@ def test_each_part_of_the_fencing_is_necessary(name):
     edits, run_test, expected_violation = FENCING_MUTANTS[name]
     with apply_edits(edits), pytest.raises(ViolationError, match=expected_violation):
         run_test()
+
+
+@pytest.mark.parametrize("name", [*SERVER_NAMES, *STANDBY_NAMES])
+def test_coordinator_that_restarts_alone_after_the_end_reports_the_last_step(name):
+    with start_run(step_count=6) as run:
+        run.wait_until(lambda: all(node.has_finished for node in run.nodes.values()), 30)
+        run.restart_node(name)
+        run.run_for(1)
+        assert run.get_status(name).committed_step == 6
+
+
+@each_server
+def test_coordinator_without_a_standby_reports_the_last_step_while_finishing(name):
+    with start_run(step_count=6, standby_names=()) as run:
+        run.wait_until(lambda: all(node.has_finished for node in run.nodes.values()), 30)
+        run.restart_node(name)
+        run.wait_until(lambda: run.get_status(name).state == "finishing")
+        assert run.get_status(name).committed_step == 6

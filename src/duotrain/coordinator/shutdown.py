@@ -192,6 +192,8 @@ class Shutdown:
 
         has_ended = self._changes.wait_until(lambda: self.has_ended)
         await run_first(has_ended, self._track_nodes(), self._restore_suspended_end())
+        if run_end := self.find_run_end():  # After a restart, no session may report the step.
+            self._monitor.record_commit(run_end.step)
         if self._may_need_votes:
             await self._changes.wait_with_timeout(
                 lambda: not self._may_need_votes, TAKEOVER_TIMEOUT_SECONDS

@@ -49,6 +49,8 @@ class LogFollower:
         run_end, stop_step = self._end_file.run_end, get_stop_step(options.job, options.stop_step)
         is_valid = run_end is not None and (run_end.is_final or run_end.step == stop_step)
         self._run_end = run_end if is_valid else None
+        if run_end is not None and self.has_ended:  # No further batch may report the step.
+            monitor.record_commit(run_end.step)
 
     @property
     def has_ended(self) -> bool:
