@@ -296,7 +296,7 @@ def check_audits(history, limits):
         if entry["exit_status"]:
             yield f"`audit` on {host} failed: {entry['output'].strip()}"
     evidence = history.get_latest_entries("evidence")
-    texts = [evidence[name]["text"] for name in evidence if name not in history.stale_standbys]
+    texts = [entry["text"] for entry in evidence.values()]
     counts = Counter(node["directory_id"] for text in texts for node in json.loads(text)["nodes"])
     if max(counts.values(), default=1) > 1:
         yield "two nodes gave the evidence of one directory"

@@ -13,7 +13,7 @@ INTERNAL_ERROR_LINE = re.compile(r"(?m)^(?:Traceback|.*\binternal \w+ at ).*")
 
 
 def is_audited(node, files):
-    """`audit` would report the short chain of a coordinator that another replaced at the end."""
+    """A replaced coordinator's successor is on another host. `check_audits` audits both."""
     if node.role not in SERVERS:
         return node.role == "silo"
     status = product.read_status(files.state_directory)

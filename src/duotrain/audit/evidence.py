@@ -106,7 +106,7 @@ def collect_evidence(state_directories: Iterable[Path]) -> list[NodeEvidence]:
         if node.chain is not None:
             _check_payloads(directory, node.chain, node)
             if is_standby_directory(directory):
-                _reduce_to_head(node.chain, node)
+                reduce_to_head(node.chain, node)
         if (path := directory / FINGERPRINT_FILE_NAME).is_file():
             node.fingerprints = read_fingerprints(path)
         elif node.silo_head or (node.chain and node.chain.entries):
@@ -122,7 +122,7 @@ def collect_evidence(state_directories: Iterable[Path]) -> list[NodeEvidence]:
     return list(nodes.values())
 
 
-def _reduce_to_head(chain: StoredChain, node: NodeEvidence) -> None:
+def reduce_to_head(chain: StoredChain, node: NodeEvidence) -> None:
     """Like a silo, a standby may lag. Its chain is no substitute for the other server's."""
     node.chain = None
     for entry in chain.entries[: chain.confirmed_count][-1:]:

@@ -1,6 +1,7 @@
 """The whole audit of a run: its logs, who signed them, its model and the model's verification."""
 
 import contextlib
+import copy
 from collections import Counter
 from collections.abc import Collection, Iterator, Sequence
 from pathlib import Path
@@ -8,7 +9,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from duotrain.audit.evidence import Finding, NodeEvidence
+from duotrain.audit.evidence import Finding, NodeEvidence, reduce_to_head
 from duotrain.audit.log_audit import AuditResult, audit_evidence
 from duotrain.audit.model_summary import (
     SHORT_HASH_LENGTH,
@@ -103,7 +104,8 @@ def audit_run(
     holders = _find_model_holders(nodes, chains)
     bank_names = _list_bank_names(nodes, consortium)
     verification = check_verification(nodes, bank_names, consortium, chains)
-    audit = RunAudit(**msgspec.structs.asdict(audit_evidence(evidence)))
+    result = audit_evidence([_reduce_replaced_coordinator(node, nodes) for node in nodes])
+    audit = RunAudit(**msgspec.structs.asdict(result))
     audit.parties = _list_parties(nodes, bank_names, consortium, verification.states)
     run_names = [name for node in nodes for name in _list_run_names(node)]
     audit.job_hash = next((x.job_hash for x in run_names if x.job_hash), "")
@@ -137,6 +139,24 @@ def audit_run(
         audit.unverified_reason = "the verification is of an earlier model"
     audit.add_findings(findings + verification.findings)
     return audit
+
+
+def _reduce_replaced_coordinator(node: AuditedNode, nodes: Sequence[AuditedNode]) -> NodeEvidence:
+    """A coordinator counts as a standby if its server's other one has more confirmed records.
+
+    It has no standby marker if it was replaced while it was down.
+    """
+    evidence, replica_index = copy.copy(node.evidence), node.statement.replica_index
+    if (chain := evidence.chain) is not None and replica_index is not None:
+        successor_key = node.statement.party, 1 - replica_index
+        if any(
+            (statement.party, statement.replica_index) == successor_key
+            and other.chain is not None
+            and other.chain.confirmed_count > chain.confirmed_count
+            for other, statement, *_ in nodes
+        ):
+            reduce_to_head(chain, evidence)
+    return evidence
 
 
 def _find_consortium(evidence: Sequence[NodeEvidence]) -> Consortium | None:

@@ -29,6 +29,7 @@ class Statement(msgspec.Struct, frozen=True):
     """Hashes are hexadecimal. A field is empty if the node does not know it.
 
     Attributes:
+        replica_index: The last `--replica` of a coordinator whose evidence has a chain.
         certificates: Of the keys that sign the node's evidence, in PEM format.
         version: Of the duotrain package that wrote the evidence.
         setup_hash: The run's first record, which identifies a run without a run_id.
@@ -36,6 +37,7 @@ class Statement(msgspec.Struct, frozen=True):
     """
 
     party: str = ""
+    replica_index: int | None = None
     version: str = ""
     consortium: ConsortiumSummary | None = None
     job_hash: str = ""
@@ -92,8 +94,10 @@ def create_statement(
     if (chain := node.chain) and chain.confirmed_count:
         setup_hash = chain.entries[0].record_hash
         head_hash = chain.entries[chain.confirmed_count - 1].record_hash
+    status = read_node_status(directory) if node.chain else None
     return Statement(
         party=party_name,
+        replica_index=status.replica_index if status else None,
         job_hash=node.job_hash.hex(),
         run_id=node.run_id,
         setup_hash=setup_hash.hex(),

@@ -365,6 +365,7 @@ def _run_node(options: NodeOptions, role: str, run: Callable[[Monitor], Awaitabl
         options.consortium_path,
         options.identity.directory,
         options.consortium.run.rewind_count,
+        options.replica_index,
     )
 
     async def run_with_monitor() -> None:

@@ -97,6 +97,7 @@ class _ProcessInfo:
     consortium_path: str
     identity_path: str
     rewind_count: int
+    replica_index: int
     started_at: float
     child_process_ids: list[int]
 
@@ -140,6 +141,7 @@ class Monitor:
         consortium_path: Path | None = None,
         identity_path: Path | None = None,
         rewind_count: int = 0,
+        replica_index: int = 0,
     ) -> None:
         self.party_name = party_name
         self.role = role
@@ -152,6 +154,7 @@ class Monitor:
             encode_relative_path(consortium_path, state_directory),
             encode_relative_path(identity_path, state_directory),
             rewind_count,
+            replica_index,
             started_at=time.time(),
             child_process_ids=[],
         )
@@ -344,6 +347,7 @@ class Monitor:
         return NodeStatus(
             party=self.party_name,
             role=self.role,
+            replica_index=self._process_info.replica_index,
             state=state,
             detail=detail,
             committed_step=self.committed_step,

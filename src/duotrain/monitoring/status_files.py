@@ -48,6 +48,7 @@ class NodeStatus(msgspec.Struct, kw_only=True):
     version: Literal[1] = 1
     party: str
     role: str
+    replica_index: int = 0
     state: State
     detail: str
     committed_step: int

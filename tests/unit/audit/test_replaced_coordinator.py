@@ -1,0 +1,67 @@
+"""The audit of a coordinator that its standby replaced while it was down."""
+
+import shutil
+
+from duotrain.audit.log_audit import read_evidence
+from duotrain.audit.run_audit import audit_run
+from duotrain.audit.signing import write_evidence_file
+from duotrain.commit.fingerprints import FINGERPRINT_FILE_NAME
+from duotrain.monitoring.monitor import Monitor
+from support.ledger_pair import execute_sql, run_with_pair
+
+
+async def write_status(directory, party_name, replica_index):
+    async with Monitor(party_name, party_name, directory, 10, replica_index=replica_index):
+        pass
+
+
+async def replace_orchestrator(pair, own_step_count=0):
+    """Return the replaced coordinator's directory, with `own_step_count` steps of a fork."""
+    await pair.commit_kinds("step")
+    pair.close()
+    replaced_directory = pair.directories[0]
+    copies = [shutil.copytree(path, path.with_suffix(".copy")) for path in pair.directories]
+    for directories, step_count in (pair.directories, own_step_count), (copies, 3):
+        pair.directories = directories
+        await pair.restart()
+        await pair.commit_kinds(*["step"] * step_count)
+    pair.close()
+    (replaced_directory / FINGERPRINT_FILE_NAME).write_bytes(b"")
+    await write_status(replaced_directory, "orchestrator", 0)
+    await write_status(copies[0], "orchestrator", 1)
+    await write_status(copies[1], "helper", 1)
+    return replaced_directory
+
+
+def list_failed_checks(*directories):
+    """Return the checks that fail, which are the same for directories and an evidence file."""
+    path = directories[0].with_suffix(".json")
+    write_evidence_file(directories, path)
+    directory_checks, file_checks = (
+        {finding.check for finding in audit_run(read_evidence(paths)).findings}
+        for paths in (directories, [path])
+    )
+    assert directory_checks == file_checks
+    return directory_checks
+
+
+@run_with_pair
+async def test_shorter_chain_passes_only_with_the_chain_of_the_successor(pair):
+    replaced_directory = await replace_orchestrator(pair)
+    assert list_failed_checks(replaced_directory, *pair.directories) == set()
+    assert list_failed_checks(replaced_directory, pair.directories[1]) == {"agreement"}
+
+
+@run_with_pair
+async def test_shorter_chain_of_the_same_replica_is_found(pair):
+    replaced_directory = await replace_orchestrator(pair)
+    await write_status(replaced_directory, "orchestrator", 1)
+    assert list_failed_checks(replaced_directory, *pair.directories) == {"agreement"}
+
+
+@run_with_pair
+async def test_record_that_the_successor_discarded_is_found_only_if_confirmed(pair):
+    replaced_directory = await replace_orchestrator(pair, own_step_count=1)
+    assert list_failed_checks(replaced_directory, *pair.directories) == {"silo_head"}
+    execute_sql(replaced_directory, "UPDATE records SET is_confirmed = 0 WHERE record_index = 2")
+    assert list_failed_checks(replaced_directory, *pair.directories) == set()
