@@ -14,6 +14,8 @@ import os
 import re
 import sqlite3
 
+from duotrain.ring.memory_file import create_memory_file
+from duotrain.silo.executor import group
 from simulation.disk_image import CORRUPT_CONTENT, DiskImage, File
 from simulation.process import Process, get_current_process
 
@@ -241,14 +243,13 @@ def _connect_database(real_connect, path, *arguments, **keywords):
 
 def list_disk_substitutes():
     """Return (module, attribute name, substitute) for each call that the simulation intercepts."""
-    create_memory_file = os.memfd_create
     return [
         (os, "fsync", _sync_descriptor),
         (os, "fdatasync", _sync_descriptor),
         (os, "open", functools.partial(_open_file, os.open)),
         (os, "close", functools.partial(_close_descriptor, os.close)),
         (os, "pwrite", functools.partial(_write_at_offset, os.pwrite)),
-        (os, "memfd_create", lambda *arguments: _track_descriptor(create_memory_file(*arguments))),
+        (group, "create_memory_file", lambda name: _track_descriptor(create_memory_file(name))),
         *(
             (os, name, functools.partial(_move_entry, getattr(os, name)))
             for name in ("rename", "replace", "unlink")
