@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from simulation.deferral_schedules import hold_commits
+from simulation.disk_image import DiskImage
 from simulation.scenario import SERVER_NAMES
 from simulation.seams import EARLY_SUM_EVENT
 from simulation.standby_runs import start_run
@@ -106,3 +107,18 @@ def test_restarted_banks_vote_if_the_other_server_continues_without_its_standby(
         for node in world.silos:
             run.restart_node(node.name)
         run.advance_by(3)
+
+
+@pytest.mark.parametrize("name", SERVER_NAMES)
+def test_bank_leaves_a_coordinator_that_returns_as_the_standby_of_a_repeated_term(name):
+    """The last bank dials by its role from before the power loss, which no later role outranks."""
+    with start_run(standby_names=(name,)) as run:
+        begin_training(run)
+        run.lose_node(name)
+        run.advance_by(3)
+        run.lose_node(f"{name}.1")
+        run.forget_confirmations()
+        for node_name in name, f"{name}.1", "bank-000.0", "bank-001.0":
+            run.replace_disk(node_name, DiskImage())
+        run.restart_node(SERVER_NAMES[1 - SERVER_NAMES.index(name)])
+        run.advance_by(3, timeout_seconds=30)

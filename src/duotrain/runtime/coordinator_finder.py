@@ -89,12 +89,13 @@ class CoordinatorFinder:
         return max(addresses, key=lambda address: self._roles[address].get_rank(), default=None)
 
     def _close_if_replaced(self) -> None:
+        """A term can recur after lost disks, so a role that is not active suffices too."""
         if self._connection is None or (address := self._find_active_address()) is None:
             return
         rank = self._roles[address].get_rank()
         if address == self.address:
             self._rank = rank
-        elif rank > self._rank:
+        elif rank > self._rank or not self.get_role().is_active:
             self._connection.close()
 
     async def _watch_role(self, address: Address) -> None:
