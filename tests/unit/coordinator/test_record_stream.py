@@ -2,8 +2,10 @@
 
 import asyncio
 import contextlib
+import weakref
 from unittest import mock
 
+import numpy as np
 import pytest
 
 from duotrain.coordinator.silos.record_stream import (
@@ -117,3 +119,21 @@ async def test_newest_release_does_not_wait_for_a_replay(pair):
     half = await run_first(*map(source.read_half, records))
     payload = await pair.ledgers[0].read_payload(records[1], "released")
     assert half.tolist() == payload[:4].tolist()
+
+
+@run_with_pair
+async def test_link_keeps_no_requested_payload_alive(pair):
+    await pair.commit_kinds("step")
+    references = []
+
+    async def read_half(source, record, part_index):
+        payload = np.zeros(8, np.int64)
+        references.append(weakref.ref(payload))
+        return payload[:4]
+
+    with mock.patch.object(RecordDeliverySource, "read_half", read_half):
+        async with start_feed(pair, applied_index=1) as link:
+            link.request_half(1)
+            assert await wait_for_payload_sizes(link, 1) == [4]
+            link.connection.sent.clear()
+            assert [reference() is None for reference in references] == [True]

@@ -138,9 +138,12 @@ class SiloLink:
 
     async def _answer_requests(self) -> None:
         while True:
-            index, part_index = await self._requests.get()
-            half = await self._source.read_half(self._source.get_release(index).record, part_index)
-            self.connection.send(messages.ReleasedHalf(), half)
+            await self._send_half(*await self._requests.get())
+
+    async def _send_half(self, index: int, part_index: int) -> None:
+        """`half` is a view of the whole payload, so it must not live until the next request."""
+        half = await self._source.read_half(self._source.get_release(index).record, part_index)
+        self.connection.send(messages.ReleasedHalf(), half)
 
     async def _send_records(self, subscription: messages.Subscribe) -> None:
         self._next_index = start_index = subscription.applied.index + 1
