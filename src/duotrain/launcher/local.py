@@ -328,7 +328,7 @@ class Launcher:
         for name, value in flags.items():
             if value is not None:
                 command += [f"--{name}", str(value)]
-        return Node(party_name, state_directory, command, environment=DIRECT_ENVIRONMENT)
+        return Node(party_name, state_directory, command, environment=DIRECT_ENVIRONMENT, role=role)
 
 
 def _has_setup_record(run_directory: Path) -> bool:

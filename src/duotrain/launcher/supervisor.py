@@ -38,7 +38,11 @@ MAX_KILLS_WITHOUT_COMMIT = 100
 STATUS_READS_PER_POLL = 20
 LOG_TAIL_BYTES = 16384
 MAX_PREEMPTING_NODES_PER_CORE = 8
-"""With more, a woken node would preempt the server that is still sending to the other nodes."""
+"""With more, a woken silo would preempt the server that is still sending to the other silos."""
+COORDINATOR_CORE_COUNT = 2
+MIN_RESERVING_CORE_COUNT, MIN_RESERVING_NODES_PER_CORE = 16, 4
+"""From these on, the coordinators have their cores to themselves. Each exchanges messages with
+every silo, and would spend half of its time waiting for a core (journal/pause-overhead.md)."""
 
 _WATCHDOG_SCRIPT = "trap '' HUP INT TERM; read -r line; kill -s KILL 0"
 
@@ -56,6 +60,8 @@ class Node:
     command: Sequence[str]
     environment: dict[str, str] = field(default_factory=dict, kw_only=True)
     """Variables that replace the supervisor's own."""
+    role: str = field(default="", kw_only=True)
+    """The command's name if it trains, such as "worker"."""
     process: subprocess.Popen[bytes] | None = None
     child_process_ids: list[int] = field(default_factory=list)
     finished_at: float | None = None
@@ -77,7 +83,6 @@ class Supervisor:
         self._written_process_ids: dict[str, list[int]] | None = None
         self._status_read_order = itertools.cycle(nodes)
         self._process_group = 0
-        self._is_oversubscribed = len(nodes) > MAX_PREEMPTING_NODES_PER_CORE * get_core_count()
 
     @contextlib.contextmanager
     def manage_processes(self, lock_descriptor: int) -> Iterator[None]:
@@ -150,10 +155,19 @@ class Supervisor:
                 stderr=log_file,
                 process_group=self._process_group,
             )
-        if self._is_oversubscribed:
-            with contextlib.suppress(OSError):
-                os.sched_setscheduler(node.process.pid, os.SCHED_BATCH, os.sched_param(0))
+        with contextlib.suppress(OSError):
+            self._set_scheduling(node.process.pid, node.role)
         node.finished_at = None
+
+    def _set_scheduling(self, process_id: int, role: str) -> None:
+        core_count = get_core_count()
+        nodes_per_core = len(self.nodes) / core_count
+        if role in ("", "silo") and nodes_per_core > MAX_PREEMPTING_NODES_PER_CORE:
+            os.sched_setscheduler(process_id, os.SCHED_BATCH, os.sched_param(0))
+        has_cores = core_count >= MIN_RESERVING_CORE_COUNT and role in ("silo", "worker")
+        if has_cores and nodes_per_core >= MIN_RESERVING_NODES_PER_CORE:
+            cores = sorted(os.sched_getaffinity(0))
+            os.sched_setaffinity(process_id, cores[COORDINATOR_CORE_COUNT:])
 
     def _handle_exit(self, node: Node, process: subprocess.Popen[bytes]) -> None:
         node.process, node.child_process_ids = None, []

@@ -68,6 +68,23 @@ def test_only_oversubscribed_nodes_lose_wakeup_preemption(tmp_path, monkeypatch,
     assert policies == {os.SCHED_BATCH if excess_count else os.sched_getscheduler(0)}
 
 
+@pytest.mark.parametrize(("silo_count", "is_reserved"), [(60, False), (61, True)])
+def test_coordinators_of_many_silos_have_their_own_cores(
+    tmp_path, monkeypatch, silo_count, is_reserved
+):
+    cores_by_process = {}
+    monkeypatch.setattr(supervisor, "get_core_count", lambda: 16)
+    monkeypatch.setattr(os, "sched_getaffinity", lambda process_id: set(range(4, 20)))
+    monkeypatch.setattr(os, "sched_setaffinity", cores_by_process.__setitem__)
+    roles = ["orchestrator", "helper", "worker", *["silo"] * silo_count]
+    nodes = [supervisor.Node("party", tmp_path, ["sleep", "60"], role=role) for role in roles]
+    owner = supervisor.Supervisor(nodes, tmp_path / "processes.json")
+    with (tmp_path / "lock").open("w") as lock_file, owner.manage_processes(lock_file.fileno()):
+        owner.poll_nodes()
+        expected = {node.process.pid: list(range(6, 20)) for node in nodes[2:] if is_reserved}
+    assert cores_by_process == expected
+
+
 def test_commit_time_summary():
     summary = summarize_commit_times([10.0, 10.5, 11.0, 13.0])
     assert summary["steps_per_minute"] == 60
