@@ -8,6 +8,7 @@ import pytest
 
 from duotrain.commit.record import HASH_SIZE_BYTES
 from duotrain.coordinator.orchestrator import Orchestrator
+from duotrain.coordinator.planning import planner
 from duotrain.coordinator.planning.planner import StragglerPolicy
 from duotrain.protocol import top_ups
 from duotrain.protocol.data_messages import Contribution
@@ -35,6 +36,11 @@ MAX_SCHEDULE_COUNT = 30
 )
 def test_top_ups_give_the_reference_model(fields):
     schedules.top_up_after_pauses(**fields)
+
+
+def test_probes_of_the_last_banks_find_each_pause(monkeypatch):
+    monkeypatch.setattr(planner, "MAX_EARLY_PROBE_LINK_COUNT", 4)
+    schedules.top_up_after_pauses()
 
 
 @pytest.mark.parametrize("is_reset", [False, True])

@@ -35,15 +35,16 @@ MAX_EARLY_PROBE_LINK_COUNT = 64
 
 TAIL_FRACTION = 1 / 8
 """With more links, a step's last participants are probed once they are at most this fraction."""
-TAIL_TIMEOUT_STEPS = 0.2
-"""The others have finished by then, and a wrong decision costs only a top-up."""
 TAIL_OVERDUE_STEPS = 2.5
+"""Only then are all of many links probed, which costs about a third of a step."""
 
 MAX_FIRST_PROBE_SECONDS = MIN_ATTEMPT_TIMEOUT_SECONDS / 3
 """Only a Pong tells the ProgressWatchdog that a silo computes."""
 
 MIN_PROBE_INTERVAL_SECONDS = 0.03
 MAX_PROBE_INTERVAL_SECONDS = 0.5
+MAX_PROBED_LINKS_PER_SECOND = 500
+"""If many silos share a host, more Pings would take the processor time that ends their step."""
 MIN_REPORTED_SECONDS = 0.5
 
 MIN_VALIDATION_TIMEOUT_SECONDS = 0.25
@@ -260,13 +261,16 @@ class StragglerPolicy:
                 is_tail = 0 < len(unfinished_links) <= max_tail_count
                 is_tail &= elapsed_seconds < TAIL_OVERDUE_STEPS * step_seconds
                 if is_tail and elapsed_seconds >= next_tail_seconds:
-                    detector.probe_links(unfinished_links, step_fraction=TAIL_TIMEOUT_STEPS)
+                    detector.probe_links(unfinished_links, is_tail=True)
                     next_tail_seconds = elapsed_seconds + MIN_PROBE_INTERVAL_SECONDS
                 if not is_tail and elapsed_seconds >= next_probe_seconds:
                     self._probe_replicas(kind, plan)
                     interval = PROBE_INTERVAL_STEPS * max(step_seconds, elapsed_seconds / 2)
                     interval = max(MIN_PROBE_INTERVAL_SECONDS, interval)
-                    next_probe_seconds = elapsed_seconds + min(MAX_PROBE_INTERVAL_SECONDS, interval)
+                    next_probe_seconds = elapsed_seconds + max(
+                        min(MAX_PROBE_INTERVAL_SECONDS, interval),
+                        len(plan.links) / MAX_PROBED_LINKS_PER_SECOND,
+                    )
                 is_overdue = elapsed_seconds >= self._overdue_steps * step_seconds
                 candidates = plan.links if is_overdue and not is_tail else unfinished_links
                 late_links = [link for link in candidates if detector.is_late(link)]
@@ -300,7 +304,10 @@ class StragglerPolicy:
         can_retry = can_defer or link_count > len(plan.links)
         if can_retry and link_count <= MAX_EARLY_PROBE_LINK_COUNT:
             return min(EARLY_PROBE_STEPS * step_seconds, MAX_PROBE_INTERVAL_SECONDS)
-        return min(OVERDUE_STEPS * step_seconds, MAX_FIRST_PROBE_SECONDS)
+        has_many_links = len(plan.links) > MAX_EARLY_PROBE_LINK_COUNT
+        may_wait = has_many_links and (self.allows_top_ups or not can_retry)
+        step_count = TAIL_OVERDUE_STEPS if may_wait else OVERDUE_STEPS
+        return min(step_count * step_seconds, MAX_FIRST_PROBE_SECONDS)
 
     def _probe_replicas(self, kind: Kind, plan: Plan) -> None:
         """Standby replicas are probed too, so that a retry does not go to another paused one."""

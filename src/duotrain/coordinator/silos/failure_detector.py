@@ -30,6 +30,8 @@ INITIAL_STEP_SECONDS = 2.0
 STEP_WINDOW = 15
 MIN_TIMEOUT_SECONDS = 0.08
 TIMEOUT_STEP_FRACTION = 0.6
+MIN_TAIL_TIMEOUT_SECONDS, TAIL_TIMEOUT_STEP_FRACTION = 0.05, 0.1
+"""For a step's last participants. The others have finished, and an error costs only a top-up."""
 LATENCY_MARGIN = 1.5
 LATENCY_DECAY_PER_STEP = 0.99
 STALL_TIMEOUT_STEP_COUNT = 3
@@ -46,7 +48,7 @@ HEARTBEAT_TIMEOUT_SECONDS = liveness.TIMEOUT_TICKS * liveness.TICK_SECONDS
 class _Probe:
     start_time: float
     min_timeout_seconds: float = 0.0
-    step_fraction: float = TIMEOUT_STEP_FRACTION
+    is_tail: bool = False
     is_joining: bool = False
     has_ping_in_flight: bool = False
     is_stalled: bool = False
@@ -68,7 +70,8 @@ class LatenessDetector:
         self._grace_end_seconds = -math.inf
         self._step_durations: deque[float] = deque(maxlen=STEP_WINDOW)
         self._probes: dict[SiloLink, _Probe] = {}
-        self._peak_latencies: dict[SiloLink, float] = {}
+        self._peak_latencies: dict[tuple[SiloLink, bool], float] = {}
+        """By link and `is_tail`: answers are slower while all silos of a host compute or answer."""
         self._newest_applied_index, self._newest_applied_seconds = -1, 0.0
         self._start_end_seconds = math.inf
         self._starting_links: set[SiloLink] = set()
@@ -89,8 +92,8 @@ class LatenessDetector:
     def record_step(self, seconds: float) -> None:
         self._step_durations.append(seconds)
         self.step_seconds = statistics.median_low(self._step_durations)
-        for link in self._peak_latencies:
-            self._peak_latencies[link] *= LATENCY_DECAY_PER_STEP
+        for key in self._peak_latencies:
+            self._peak_latencies[key] *= LATENCY_DECAY_PER_STEP
 
     def record_applied(self, index: int) -> None:
         """The first replica that applies a record shows that both servers have released it."""
@@ -106,31 +109,33 @@ class LatenessDetector:
 
     def remove_link(self, link: SiloLink) -> None:
         self._probes.pop(link, None)
-        self._peak_latencies.pop(link, None)
+        for is_tail in False, True:
+            self._peak_latencies.pop((link, is_tail), None)
         self._starting_links.discard(link)
 
     def probe_links(
         self,
         links: Iterable[SiloLink],
         min_timeout_seconds: float = 0.0,
-        step_fraction: float = TIMEOUT_STEP_FRACTION,
+        is_tail: bool = False,
     ) -> None:
         """Each link has at most one Ping in flight.
 
         min_timeout_seconds marks a time of unusual load, whose latencies do not adapt the timeout.
-        step_fraction is a new probe's timeout, in median step times.
+        is_tail marks a step's last participants, whose new probes have a shorter timeout.
         """
         for link in links:
             if (probe := self._probes.get(link)) is None:
-                probe = _Probe(self.clock_seconds, min_timeout_seconds, step_fraction)
+                probe = _Probe(self.clock_seconds, min_timeout_seconds, is_tail)
                 self._probes[link] = probe
             if not probe.has_ping_in_flight:
                 probe.has_ping_in_flight = True
                 link.connection.send(messages.Ping())
 
-    def record_latency(self, link: SiloLink, seconds: float) -> None:
+    def record_latency(self, link: SiloLink, seconds: float, includes_tail: bool = True) -> None:
         """Raise the replica's timeout above seconds."""
-        self._peak_latencies[link] = max(self._peak_latencies.get(link, 0.0), seconds)
+        for key in (link, False), (link, includes_tail):
+            self._peak_latencies[key] = max(self._peak_latencies.get(key, 0.0), seconds)
 
     def handle_pong(self, link: SiloLink, pong: messages.Pong) -> float | None:
         """Return how long the replica has been late, if this answer ends its lateness."""
@@ -155,7 +160,7 @@ class LatenessDetector:
         # A retry gains nothing over an answer that is this quick, so the timeout must exceed it.
         is_quick = seconds < self._get_timeout(link) + 2 * self.step_seconds
         if is_quick and not (probe.is_joining or probe.is_stalled or probe.min_timeout_seconds):
-            self.record_latency(link, seconds)
+            self.record_latency(link, seconds, probe.is_tail)
         del self._probes[link]
         return seconds if was_late else None
 
@@ -190,12 +195,14 @@ class LatenessDetector:
         return max(liveness.MIN_STALL_TIMEOUT_SECONDS, STALL_TIMEOUT_STEP_COUNT * self.step_seconds)
 
     def _get_timeout(self, link: SiloLink) -> float:
+        probe = self._probes[link]
+        step_fraction = TAIL_TIMEOUT_STEP_FRACTION if probe.is_tail else TIMEOUT_STEP_FRACTION
         return max(
             self._get_stall_timeout() if self.is_stalled(link) else 0.0,
-            MIN_TIMEOUT_SECONDS,
-            self._probes[link].min_timeout_seconds,
-            self._probes[link].step_fraction * self.step_seconds,
-            LATENCY_MARGIN * self._peak_latencies.get(link, 0.0),
+            MIN_TAIL_TIMEOUT_SECONDS if probe.is_tail else MIN_TIMEOUT_SECONDS,
+            probe.min_timeout_seconds,
+            step_fraction * self.step_seconds,
+            LATENCY_MARGIN * self._peak_latencies.get((link, probe.is_tail), 0.0),
         )
 
     def get_probe_seconds(self, link: SiloLink) -> float:
