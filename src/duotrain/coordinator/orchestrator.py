@@ -21,6 +21,7 @@ from duotrain.coordinator.planning.planner import Plan, StragglerPolicy
 from duotrain.coordinator.planning.progress_watchdog import ProgressWatchdog
 from duotrain.coordinator.planning.retry_policy import RetryPolicy
 from duotrain.coordinator.planning.stream_planner import StreamPlanner
+from duotrain.coordinator.silos.broadcast_queue import BroadcastQueue
 from duotrain.coordinator.silos.record_stream import SiloLink
 from duotrain.coordinator.step_timing import StepTimingLog
 from duotrain.errors import DuotrainError, RangeError
@@ -94,6 +95,7 @@ class Orchestrator:
             self._membership,
             self._stream,
             self._timing,
+            BroadcastQueue(),
         )
         self._pipeline = Pipeline(context, planners)
         self._status = StatusReporter(

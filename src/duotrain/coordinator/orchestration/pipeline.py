@@ -7,7 +7,6 @@ stream_planner.py opens further attempts.
 """
 
 import asyncio
-import math
 from typing import NamedTuple, cast
 
 from duotrain.coordinator.attempt import CoordinatorAttempt, ServerContext
@@ -18,6 +17,7 @@ from duotrain.coordinator.planning.membership import Membership
 from duotrain.coordinator.planning.planner import Plan, StragglerPolicy
 from duotrain.coordinator.planning.stream_planner import StreamPlanner
 from duotrain.coordinator.planning.top_up import TopUpBase
+from duotrain.coordinator.silos.broadcast_queue import BroadcastQueue
 from duotrain.coordinator.silos.failure_detector import TICK_SECONDS
 from duotrain.coordinator.silos.record_stream import SiloLink
 from duotrain.coordinator.step_timing import StepTimingLog
@@ -31,8 +31,8 @@ from duotrain.training.schedule import ChainHead, Kind
 
 PIPELINE_DEPTH = 3
 """Open attempts. There is one less if plans can change, because each pause discards them."""
-PAUSE_WINDOW_STEPS = 4
-"""For this many steps after a top-up, a successor opens only once its parent's plan is final.
+PAUSE_WINDOW_STEPS = 8
+"""If this many steps had two top-ups, a successor opens only once its parent's plan is final.
 Another top-up is likely, and would discard every silo's material for the successor."""
 
 
@@ -45,24 +45,25 @@ class Planners(NamedTuple):
     membership: Membership
     stream: StreamPlanner | None
     timing: StepTimingLog
+    broadcasts: BroadcastQueue
 
 
 class Pipeline:
-    """Only a top-up's base and the step of the last top-up pass to the next pipeline."""
+    """Only a top-up's base and the steps of the last two top-ups pass to the next pipeline."""
 
     def __init__(
         self,
         context: ServerContext,
         planners: Planners,
         base: TopUpBase | None = None,
-        top_up_step: float = -math.inf,
+        top_up_steps: tuple[int, ...] = (),
     ) -> None:
         self.attempts: list[OpenAttempt] = []
         """The running attempt, then its successors."""
         self._context = context
         self._planners = planners
         self._base = base  # Between a late attempt and the plan of its retry.
-        self._top_up_step = top_up_step
+        self._top_up_steps = top_up_steps
         self._cache_id = b""
         self._is_cache_lost = False
         self._newest_step_id: bytes | None = None
@@ -92,7 +93,7 @@ class Pipeline:
         kept_silos = base.choose_kept_silos(context.silos.layout, plan) if base else []
         attempt.base = base = base if kept_silos else None
         if base:
-            self._top_up_step = position.step + 1
+            self._top_up_steps = (*self._top_up_steps[-1:], position.step + 1)
         kept_indexes = set(kept_silos)
         links = [link for link in plan.links if link.silo_index not in kept_indexes]
         attempt.unfinished_links = set(links)
@@ -118,8 +119,8 @@ class Pipeline:
             self._newest_step_id = accepted.id
         for link in context.silos.iterate_links():
             link.connection.on_transfer = planners.timing.meter.count_silo
-        for link in links:
-            link.connection.send(announcement)
+        links.sort(key=lambda link: link.silo_index not in accepted.dealers)  # Rows await them.
+        planners.broadcasts.send_message(links, announcement)
         if planners.stream is not None:
             planners.stream.record_announcement(accepted, context.silos.layout.table_sizes)
         self.open_successor()
@@ -130,7 +131,8 @@ class Pipeline:
             return self._planners.stream.has_capacity()
         depth = PIPELINE_DEPTH if self._context.model.has_final_plans else PIPELINE_DEPTH - 1
         first = self.attempts[0]
-        if first.position.step < self._top_up_step + PAUSE_WINDOW_STEPS and not first.is_plan_final:
+        ages = (first.position.step - step for step in self._top_up_steps)
+        if sum(age < PAUSE_WINDOW_STEPS for age in ages) == 2 and not first.is_plan_final:
             depth = 1
         return sum(attempt.kind != "checkpoint" for attempt in self.attempts) < depth
 
@@ -174,11 +176,18 @@ class Pipeline:
             )
             if attempt.execution is not None and attempt.plan is not None:
                 attempt.execution.close()
-                for link in attempt.plan.links:
-                    is_retained = link in attempt.retained_links
-                    link.connection.send(messages.Close(attempt.execution.attempt.id, is_retained))
+                self._close_at_silos(attempt, attempt.plan.links, attempt.execution.attempt.id)
         self.attempts.clear()
-        return Pipeline(self._context, self._planners, self._base, self._top_up_step)
+        return Pipeline(self._context, self._planners, self._base, self._top_up_steps)
+
+    def _close_at_silos(
+        self, attempt: OpenAttempt, links: list[SiloLink], attempt_id: bytes
+    ) -> None:
+        broadcasts, retained = self._planners.broadcasts, attempt.retained_links
+        broadcasts.send_message((x for x in links if x not in retained), messages.Close(attempt_id))
+        broadcasts.postpone_close(
+            filter(retained.__contains__, links), messages.Close(attempt_id, True)
+        )
 
     def find_attempts(self, attempt_id: bytes) -> list[OpenAttempt]:
         """ALL_ATTEMPTS is a prefix of every ID."""
