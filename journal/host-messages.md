@@ -74,6 +74,40 @@ The division is part of every message's size, so all nodes must agree on it, and
 reaches the servers through local tunnels would derive another one. Between machines, slow banks need 8 parts, and each path between two machines has its own limit.
 Private jobs and more than 32 silos keep the earlier division, because they were not measured.
 
+**`wide` lost with it.** With 3 shards and 8 parts it made 264, 284 and 275, against 244, 286 and 296 for 0.2.0. The likely cause is its clipping: the update then follows
+the sum instead of competing with it, so large shards only lengthen it. Jobs with clipping or with more than 2^19 words in the sum now keep the earlier division.
+The same commit adds a second stream's words in blocks of 256 KiB, which took `wide`'s mask from 6.2 to 5.5 ms on an Intel Xeon. The two were not timed separately in a run.
+
+## Result
+
+`benchmarks/main_job.py local WORK --runs 1 --seed 61 --rows 500000 --steps 120`, alternating, with the CPU seconds of steal in parentheses. Every digest was right, and the main job's equals that of 0.2.0.
+The first three pairs are from one machine and the code of 140bf3b, and the others from a second machine and 0f2cb60. Both divide the main job alike.
+
+| 0.2.0 | New | Ratio |
+|---|---|---|
+| 715 (6) | 842 (1) | 1.18 |
+| 703 (7) | 849 (0) | 1.21 |
+| 720 (1) | 813 (3) | 1.13 |
+| 583 (29) | 879 (1) | 1.51 |
+| 754 (3) | 803 (6) | 1.07 |
+| 755 (2) | 862 (1) | 1.14 |
+| 780 (0) | 882 (0) | 1.13 |
+
+**The median is 1.14, which misses the target of 1.15.** The pair without steal has 1.13, and every higher ratio had more steal in the run of 0.2.0.
+`fraud-team` had 1.18, 1.12 and 1.10 on the first machine. [Performance](../docs/performance.md#one-machine) has the second machine's pairs of it and of `wide`.
+
+The goal of 1.5 is about 1,150 steps per minute. At 1.65 CPU seconds per step, that needs all 32 cores busy all the time, and no variant kept more than 26 busy.
+So it needs a fifth less work, and no remaining item is that large:
+
+| Remaining | Share of the processor time | Obstacle |
+|---|---|---|
+| Matrix products | About 25% | Three parties each compute every server product, and the kernels with fewer instructions [were no faster](matrix-product.md#later-zen-3-under-load) |
+| TLS and the kernel | About 25% | 150 MB per step, which the protocol determines |
+| The interpreter | About 25% | About 340,000 calls per step, and no Python function has more than 1.5% of them |
+| Streams | 5% | OpenSSL's CTR mode does not use VAES on Zen 3, and the project writes no cipher |
+
+Not built: one native call per sent or received message (an estimated 3%), and a bank's term of the server sum in one message instead of one per shard (under 1% with 3 shards).
+
 ## What failed
 
 One or two runs each:
@@ -92,3 +126,37 @@ One or two runs each:
 
 A `SIGPROF` profile had the products at a third of the processor time, and `perf` at 27%. A handler runs only after a native call returns, and
 each call that outlasts a timer tick was also charged the time before it.
+
+## Figures that left the documentation
+
+They precede release 0.2.0, and were not measured again. On a Zen 5 machine, commit 5cb3d21 made 767 to 898 steps per minute on the main job, and in one run each:
+
+| Change to the main job | Steps per minute |
+|---|---|
+| The largest bank holds 45% of the rows | 693 |
+| Server layers 512-128-64-32-1 | 472 |
+| Layers 64-96-200 and 200-50-1, batch 1,000 | 1,284 |
+| Layers 64-256-1024 and 1024-256-1, batch 8,192 | 279 |
+| `model.silo = []`, with the loss at the banks | 188 |
+| `model.server = []` | 1,395 |
+| `mode = "plaintext"` | 1,200 |
+
+At commit 0b3a5e4, a validation pass took 0.04 s for 4,000 rows and 1.55 s for 400,000.
+
+### A full epoch
+
+`--rows 60000000 --steps 14649 --seed 11 --sample-usage`, one run of commit d8de9ad on 32 Zen 5 cores. Other jobs
+kept the load average above 50 during the first two thirds of its steps.
+
+| Measure | Result |
+|---|---|
+| Start-up, with reading 15 GB of Parquet | 41 s |
+| Total time | 25.8 minutes, 584 steps per minute |
+| The last third of the steps | 1,214 steps per minute |
+| Commit gap p50, p99, longest | 0.086, 0.28, 0.52 s |
+| Largest server process | 131 MB at step 683, and 165 MB at the end |
+| Largest silo, anonymous memory of all its processes | 271 MB, beside 4.8 GB of mapped rows |
+| A server's disk | About 40 MB |
+
+The reference run of that epoch takes 6.0 minutes on a Zen 5 host with a load of 21 to 75, and its digest begins with
+`f479c12bb7ea`. On an idle Zen 3 host its steps take 17 to 23 ms (`benchmarks/reference_scaling.py`).
