@@ -47,9 +47,12 @@ No run lost or changed a step, gave a wrong model, repeated a seed or stored pla
    that number from its last status file. The file now has the rewind count. Test: `test_silo_reports_no_abandoned_step_after_the_approval`.
 2. **Each aborted attempt left up to 5 MB at a coordinator until a full garbage collection.** See [below](#a-coordinators-memory).
 3. **`audit` reports a finding for a coordinator that was active, went down and missed the end**, because its directory has no standby marker. That hit
-   3 of the first 20 runs on other machines. `local` marks such a directory. For a deployment, the runbook now says to leave it out.
+   3 of the first 20 runs on other machines. `local` marks such a directory. The evidence now names the replica, and a coordinator counts as a standby
+   if its server's other replica has a longer chain. The party's name alone would have hidden a restored backup behind older evidence.
+   Without the successor's evidence the finding stays, so the checker's audit of a single host still omits that directory. Test: `test_replaced_coordinator.py`.
 4. `term.v1` gained a field that `docs/storage.md` lacked. The scan refuses any undocumented byte, so it failed every run with standbys until both were updated.
-5. A replaced coordinator that restarts with the final export showed `finishing` with step 298 of 300, from its old status file. Left as it is.
+5. A replaced coordinator that restarts with the final export showed `finishing` with step 298 of 300, from its old status file. It now reports the step of the stored end.
+   Test: `test_coordinator_that_restarts_alone_after_the_end_reports_the_last_step`.
 
 These alarms were the checker's own:
 
@@ -81,7 +84,25 @@ Test: `test_discarded_task_keeps_no_local_variable_alive`.
 
 **The resident memory with 60 banks had not levelled off when that run was stopped at step 2,615**, so its digest was not checked either. From step 933 on, the three threads' malloc arenas
 grew from 33 to 47 MiB, the touched part of the main heap from 83 to 97 MiB within an unchanged size, and the other anonymous mappings by about 1 MiB.
-With the flat live bytes of the smaller runs, that suggests fragmentation and no leak. At that rate, 17 MB per 1,000 steps with a fault every 5 or 6 steps, a run would reach 2 GB after about 100,000 steps.
+The smaller runs suggested fragmentation, which was mostly a wrong guess.
+
+With 60 banks on three loopback addresses, batches of 512 rows and a kill, emptied disk or pause of a bank about every 5 steps, the live bytes grew too. Under `local` with only
+pauses they did not, in 347 steps. `tracemalloc` counted about 40 payloads of 1.2 MB, where the caches hold 22. Each silo's link kept its last requested half, a view of the whole payload, in a local
+variable until its next request. So a coordinator grew by one payload per bank that had ever requested one. Test: `test_link_keeps_no_requested_payload_alive`.
+
+One run each, the orchestrator's coordinator in MiB. *Live* is the minimum over 2 s. Both runs were stopped early, without a digest, and the helper restarted once in the first.
+
+| Step, about | Before: live | Before: resident | After: live | After: resident |
+|---|---|---|---|---|
+| 30 | 48 | 128 | 46 | 122 |
+| 460 | 90 | 186 | 60 | 167 |
+| 960 | 114 | 228 | 67 | 177 |
+| 1,990 | | | 67 | 187 |
+| 3,190 | | | 68 | 194 |
+
+The live bytes are now flat from step 900 on. **The resident memory still rose, by 10 and then 6 MiB per 1,000 steps, and no run shows where it stops.** That is freed memory: at the helper,
+one `malloc_trim` took 2.3 ms and lowered it from 192 to 156 MiB. It also split the heap's huge pages, from 68 to 12 MiB, and [they save processor time](allocator.md#later-huge-pages),
+so no node calls it. Closed connections wait for a full collection, which came after about 1,600 and 2,400 steps and freed no visible part of the live bytes.
 
 ## Counts
 
