@@ -117,7 +117,21 @@ Two pairs are weak evidence.
 
 ## The result
 
-docs/performance.md has the pairs from F. The reference on the hosts' own data gave every digest. For `large-table` and Adam, the hosts' check first used a wrong expected value: one from other synthetic data,
+Commit 99aeb3e gave these pairs on F, and [later changes](tail-losses.md) followed.
+
+| Profile | 99aeb3e | 0.2.0 | Ratios | Median |
+|---|---|---|---|---|
+| `continental` | 96, 107, 95 | 39, 39, 40 | 2.46, 2.72, 2.41 | **2.46** |
+| `mixed` | 277, 223, 250 | 134, 127, 122 | 2.07, 1.76, 2.05 | **2.05** |
+| `mixed`, Adam | 152, 180, 174 | 71, 73, 87 | 2.12, 2.47, 2.01 | **2.12** |
+| `regional` | 404, 334, 410 | 357, 327, 325 | 1.13, 1.02, 1.26 | **1.13** |
+| `regional`, private | 570, 653, 626 | 37, 36, 42 | 15.3, 18.4, 14.9 | **15.3** |
+| `continental`, private | 258, 264, 226 | | | |
+| `distant` | 64, 68, 66 | 43, 43, 42 | 1.51, 1.58, 1.55 | **1.55** |
+| `intercontinental` | 58, 65, 59 | 57, 61, 70 | 1.02, 1.07, 0.85 | **1.02** |
+| `constrained` | 117, 118, 124 | 125, 125, 126 | 0.94, 0.94, 0.99 | **0.94** |
+
+The reference on the hosts' own data gave every digest. For `large-table` and Adam, the hosts' check first used a wrong expected value: one from other synthetic data,
 and one from 0.2.0, whose categories differ.
 
 | Target | Required | Measured | Next step |

@@ -59,6 +59,23 @@ So the variants aimed at the banks' processes and at the workers' order. In one 
 
 Whole runs with Reno in place of BBR were within the noise: the unchanged code made 235 and 290 steps per minute in that series, and the variants 294 to 369.
 
-The distance takes 55 ms and the largest bank's own bytes about 45, so the links allow about 100 ms. A ratio of 1.4 needs about 130, which only the quiet steps reach.
-The remaining 15 to 50 ms follow the time that the hypervisors withhold: a step crosses 10 hops, and waits at each for the slowest machine.
+The links allow 112 ms. Against 0.2.0's usual 180, a ratio of 1.4 needs about 130, which only quiet steps reach.
+The remaining 15 to 50 ms vary from run to run with the same code, and probably follow the time that the hypervisors withhold: a step crosses 10 hops, and waits at each for the slowest machine.
 Fewer hops would need a comparison with fewer rounds, which [costs more material than it saves](adam-chain.md#what-each-resource-costs).
+
+## The result
+
+[Performance](../docs/performance.md#separate-machines) has every pair of 351bef1.
+
+| Profile | Required | 99aeb3e | 351bef1 | |
+|---|---|---|---|---|
+| `continental` | 2.3; 128 steps per minute for one night | 2.46 | 2.72; 101 per minute | The ratio is met, and the night is not. The links allow 135 |
+| `mixed` | 2 | 2.05 | 2.22 | Met |
+| `mixed`, Adam | 2.3 | 2.12 | 2.31 | Met, within the noise. The runs now have 100 steps instead of 40, which dilutes the slow first steps of both versions |
+| `constrained` | No loss | 0.94 | 1.02 | Equal within the noise. The first three pairs gave 0.97, so four more were run, and all seven count |
+| `regional` | 1.4, and 1.2 after the port | 1.13 | 1.16 | **Missed.** One run of five had a median step of 115 ms and a ratio of 1.41 |
+
+A first series of Adam compared 100 steps with 40 of 0.2.0: 203, 201 and 201 against 93, 85 and 76. That favored the new code, so it was repeated with equal lengths.
+
+**Next steps.** For `regional`, measure on dedicated machines, where variants of 3 ms can be seen, and let a second pair repeat a late task.
+For `continental`, move work off a stalled server machine sooner: the weights need about 10 steps, during which a traced run had steps of 800 to 1,150 ms.
