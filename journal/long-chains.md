@@ -1,5 +1,8 @@
 # Flat memory and restart time on a long chain
 
+This entry concerns allocated memory. Under frequent faults, the resident size [still rises](release-check.md). That depends on the allocator and takes
+thousands of steps with 60 banks to show, so it has no test.
+
 ## Problem
 
 A coordinator loaded, verified and kept every record. `benchmarks/long_chain.py` showed 1.8 KB of memory per step, and a

@@ -159,7 +159,7 @@ Peak anonymous and shared memory of a silo with two executors and one linear lay
 The consortium's average precision kept its bits, and the bank's own metrics moved by less than 1e-13. The remaining growth is the bitmaps. No validation of 214 million rows was run.
 
 An independent test ran validations of 0.6 and 1.2 million rows on real processes, with `--silo-processes 3`: under 7 kills, with two replicas, on a disk with 3 MB free, with a read-only `cache/`, and 16 times in a row.
-Each digest, final validation and `bank-metrics.json` equalled the reference's. The files had mode 0600, and the silo's descriptor count stayed at 27. On the small disk, the file took all free space until the validation ended.
+Each digest, final validation and `bank-metrics.json` equalled the reference's. The files had mode 0600, and the silo's descriptor count stayed at 27. On the small disk, the file took all free space until the validation ended, which is a known issue.
 
 Reading the code found one fault, which is fixed: `np.fromfile` returns fewer words on a disk error, so the metrics would have omitted rows without a message.
 

@@ -56,3 +56,5 @@ No fault was found. The emulated runs had 0.5 to 2% loss on two banks' links, on
 | A link that falls to 10 Mbit/s under CUBIC, three pairs, in steps per minute | Before the fall, 40, 38 and 38 without these changes, and 45, 47 and 44 with them. After it, 9, 12 and 12 against 9, 10 and 12 |
 
 After that fall, the longest gap was 8 to 17 s in both versions, and 1 of 3 old and 2 of 3 new runs had an abort. The one that was examined was the slow bank's disconnection. Its cause was not traced.
+On the modelled link of `test_link_meter.py`, the estimate stays infinite for two steps after such a fall, and three steps queue 0.96 s of data each, against 0.03 s afterwards.
+That is the expected failure in the known issues. The model has no TCP, so it does not show that this queue causes the disconnection.

@@ -44,6 +44,7 @@ Wrong guess: that such a job has no silo layers. Three of the random jobs were p
 
 **`audit --model` gave a useless remedy for a model that 0.1.0 released.** It said to finish the run, which changes nothing. That release stored no link between
 a model file and a record. Trusting `finished.v1` instead would again let another run's file pass. The message and the changelog now name the verification run, which makes the link.
+`report` does not use that link, and still shows the model as `unconfirmed`. That is a known issue.
 
 **The fixture generator no longer ran under an old release**, because it imported a module that had moved.
 

@@ -24,7 +24,10 @@ So until it has applied a record, a bank also compares the candidate with the ot
 a record first, so one record of difference is allowed. The other server can only withhold such a vote, and it can stop the run anyway. If it has no standby, there is no comparison and no fork.
 
 The cost: if most banks restart while both servers lack a coordinator and neither has held its election, an operator must act.
-A replaced coordinator that resumes from a pause vouches for a stale chain until it notices its lost link, for up to 1.5 s. With every bank restored too, that equals a restore of every running party.
+
+**Still open.** A replaced coordinator that resumes from a pause reports a stale record count until it notices its lost link, for up to 1.5 s.
+**Wrong guess:** that with every bank restored, this equals a restore of every party. Both servers still have every record on a disk, and a simulation replaced 5 confirmed steps without a halt.
+A pause alone did not suffice, because the votes in the coordinator's sockets ended its term at once. It must also be isolated during the election.
 
 **Test.** `tests/simulation/test_standbys.py::test_banks_that_lose_their_votes_elect_no_second_coordinator`, `test_restored_banks_elect_no_coordinator_that_missed_the_election`
 and `tests/simulation/test_elections.py`.

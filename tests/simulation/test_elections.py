@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from simulation.deferral_schedules import hold_commits
 from simulation.disk_image import DiskImage
 from simulation.scenario import SERVER_NAMES
+from simulation.scripted import ViolationError
 from simulation.seams import EARLY_SUM_EVENT
 from simulation.standby_runs import start_run
 from simulation.test_standbys import STANDBY_NAMES, begin_training
@@ -63,6 +64,39 @@ def test_restored_banks_wait_for_the_coordinators_that_have_the_confirmed_steps(
         run.expect_stall(10)
         assert not set(STANDBY_NAMES) & set(run.get_active_names())
         for end_fault in end_faults:
+            end_fault()
+        run.check_models()
+
+
+@pytest.mark.xfail(strict=True, raises=ViolationError, reason="its replica link still seems open")
+@pytest.mark.parametrize("names", [SERVER_NAMES, SERVER_NAMES[::-1]], ids=str)
+def test_restored_banks_ignore_the_record_count_of_a_replaced_coordinator(names):
+    """One coordinator of each server misses an election and 5 steps. No server loses a disk.
+
+    The paused one is also isolated, because the votes in its sockets would end its term.
+    """
+    paused_name, other_name = names
+    elected_names = f"{paused_name}.1", other_name
+    with start_run(step_count=20) as run:
+        run.observe_failover = lambda failover: None  # Only a replaced record is a violation.
+        begin_training(run)
+        images = {node.name: node.get_image() for node in run.world.silos}
+        run.advance_by(1)
+        resume_coordinator = run.lose_node(paused_name, "pause")
+        heal_replica_link = run.cut_links([paused_name], elected_names[:1])
+        client_names = [name for name in run.nodes if name not in (paused_name, elected_names[0])]
+        heal_client_links = run.cut_links([paused_name], client_names)
+        heal_standby_links = run.lose_node(f"{other_name}.1", "isolation")
+        run.advance_by(5)
+        end_faults = [run.lose_node(name) for name in elected_names]
+        for name, image in images.items():
+            run.replace_disk(name, image)
+        heal_standby_links()
+        heal_client_links()
+        run.run_for(3)
+        resume_coordinator()
+        run.expect_stall(10)
+        for end_fault in heal_replica_link, *end_faults:
             end_fault()
         run.check_models()
 

@@ -4,13 +4,13 @@ import shutil
 
 import pytest
 
-from cluster.compatibility.archives import RUNS, extract_archive
+from cluster.compatibility.archives import RUNS, extract_archive, extract_run
 from duotrain.errors import DuotrainError
 from duotrain.inspection.status import get_party_status
 from duotrain.launcher.status import get_run_status
 from duotrain.model_file import read_result
 from duotrain.report.page import write_report_page
-from support.cluster_harness import create_table, create_workspace, write_silos
+from support.cluster_harness import create_table, create_workspace, run_cli, write_silos
 
 RUN_NAME, OTHER_RUN_NAME = "d26514a/sgd", "d26514a/rewound"
 OUTPUT_NAMES = ("model.safetensors", "result.json", "release.v1")
@@ -50,6 +50,14 @@ def test_model_without_a_release_file_is_unconfirmed(tmp_path):
     page = create_report(extract_silo("6bd944d/sgd", tmp_path))
     assert "unconfirmed" in page
     assert "The audit passed" in page
+
+
+@pytest.mark.cluster
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only `audit` uses the verification")
+def test_verification_run_confirms_a_model_without_a_release_file(tmp_path):
+    workspace = extract_run("6bd944d/server_only_finished", tmp_path)
+    run_cli("verify", *workspace.get_arguments(), "--distributed").check_returncode()
+    assert "unconfirmed: nothing ties" not in create_report(workspace.run_directory / "bank-000")
 
 
 def test_validation_log_of_another_run_fails_the_audit(tmp_path):

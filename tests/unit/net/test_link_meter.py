@@ -226,6 +226,18 @@ def test_downlink_that_is_slower_than_the_uplink_is_detected(monkeypatch, upload
     assert model.link.rates.download < 2 * download_rate
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the estimate falls after 3 steps")
+def test_upload_is_paced_one_step_after_a_fast_link_falls_to_10_mbit(monkeypatch):
+    """The model has no TCP, so it shows the queue, but not the losses or a disconnection."""
+    model = ModelledLink(monkeypatch, FAST_RATE)
+    model.run_steps(20)
+    model.bytes_per_second = 1.25e6
+    model.run_steps(1)
+    model.queue_samples.clear()
+    model.run_steps(1)
+    assert max(model.queue_samples) < 0.1
+
+
 def test_estimate_follows_a_rate_that_falls_and_rises(monkeypatch):
     model = ModelledLink(monkeypatch, FAST_RATE)
     for rate in FAST_RATE, 2 * SLOW_RATE, SLOW_RATE, 30e6, FAST_RATE:

@@ -32,7 +32,8 @@ def test_spool_returns_its_rows_and_has_no_file_name(tmp_path):
     assert not list(tmp_path.iterdir())
 
 
-def test_words_stay_in_memory_while_the_disk_is_full(tmp_path, monkeypatch, caplog):
+def limit_file_size(tmp_path, monkeypatch):
+    """Return the spool's file, and a list whose item is the free bytes of its disk."""
     file, free_bytes = tempfile.TemporaryFile(buffering=0, dir=tmp_path), [100]  # noqa: SIM115
     write_bytes = file.write
 
@@ -44,6 +45,11 @@ def test_words_stay_in_memory_while_the_disk_is_full(tmp_path, monkeypatch, capl
 
     file.write = write_until_full
     monkeypatch.setattr(tempfile, "TemporaryFile", lambda **_: file)
+    return file, free_bytes
+
+
+def test_words_stay_in_memory_while_the_disk_is_full(tmp_path, monkeypatch, caplog):
+    file, free_bytes = limit_file_size(tmp_path, monkeypatch)
     spool, rows = WordSpool(tmp_path), np.arange(55).reshape(-1, 1)
     for row in rows[:45]:
         spool.append_words(row)
@@ -53,6 +59,14 @@ def test_words_stay_in_memory_while_the_disk_is_full(tmp_path, monkeypatch, capl
     spool.append_words(rows[45:])
     check_content(spool, rows)
     assert file.seek(0, 2) == 50 * 8
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the file grows until ENOSPC")
+def test_spool_leaves_free_space_on_a_nearly_full_disk(tmp_path, monkeypatch):
+    file, free_bytes = limit_file_size(tmp_path, monkeypatch)
+    disk_bytes, spool = free_bytes[0], WordSpool(tmp_path)
+    spool.append_words(np.arange(45))
+    assert file.seek(0, 2) < disk_bytes
 
 
 @pytest.mark.parametrize("fault", ["read_error", "truncation"])
