@@ -25,9 +25,12 @@ a record first, so one record of difference is allowed. The other server can onl
 
 The cost: if most banks restart while both servers lack a coordinator and neither has held its election, an operator must act.
 
-**Still open.** A replaced coordinator that resumes from a pause reports a stale record count until it notices its lost link, for up to 1.5 s.
+**A third fix.** A replaced coordinator that resumed from a pause reported a stale record count until it noticed its lost link, for up to 1.5 s.
 **Wrong guess:** that with every bank restored, this equals a restore of every party. Both servers still have every record on a disk, and a simulation replaced 5 confirmed steps without a halt.
 A pause alone did not suffice, because the votes in the coordinator's sockets ended its term at once. It must also be isolated during the election.
+
+A bank now accepts a count only from a coordinator that is alone, or from both coordinators, and takes the larger. An elected coordinator has closed its link to the paused one, so it reports
+its own count or none. A lease was not chosen: it needs a clock that advances during a pause, and input that was buffered before the pause looks recent.
 
 **Test.** `tests/simulation/test_standbys.py::test_banks_that_lose_their_votes_elect_no_second_coordinator`, `test_restored_banks_elect_no_coordinator_that_missed_the_election`
 and `tests/simulation/test_elections.py`.

@@ -6,7 +6,6 @@ from msgspec.structs import replace
 from simulation.deferral_schedules import hold_commits
 from simulation.disk_image import DiskImage
 from simulation.scenario import SERVER_NAMES
-from simulation.scripted import ViolationError
 from simulation.seams import EARLY_SUM_EVENT
 from simulation.standby_runs import start_run
 from simulation.test_standbys import STANDBY_NAMES, begin_training
@@ -68,7 +67,6 @@ def test_restored_banks_wait_for_the_coordinators_that_have_the_confirmed_steps(
         run.check_models()
 
 
-@pytest.mark.xfail(strict=True, raises=ViolationError, reason="its replica link still seems open")
 @pytest.mark.parametrize("names", [SERVER_NAMES, SERVER_NAMES[::-1]], ids=str)
 def test_restored_banks_ignore_the_record_count_of_a_replaced_coordinator(names):
     """One coordinator of each server misses an election and 5 steps. No server loses a disk.

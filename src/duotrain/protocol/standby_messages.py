@@ -28,7 +28,8 @@ class CoordinatorRole(BaseMessage, frozen=True):
         is_elected: The banks have elected it in that term.
         candidate_record_count: The length of its chain while it asks for votes, or else None.
         is_taking_over: It was elected after losing the other coordinator, and no step has followed.
-        record_count: The length of its chain while it is active and needs no votes, or else None.
+        record_count: The length of its chain while it is alone or has a replica link, or else None.
+        is_alone: Its server's other coordinator cannot become active.
     """
 
     replica_index: ReplicaIndex = 0
@@ -38,6 +39,7 @@ class CoordinatorRole(BaseMessage, frozen=True):
     candidate_record_count: Index | None = None
     is_taking_over: bool = False
     record_count: Index | None = None
+    is_alone: bool = False
 
     def get_rank(self) -> tuple[float, bool]:
         """A replaced coordinator that has not noticed ranks below its successor."""

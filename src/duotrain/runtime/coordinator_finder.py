@@ -52,9 +52,15 @@ class CoordinatorFinder:
         return self._server.standby is None or None in numbers
 
     def find_record_count(self) -> int | None:
-        """Return the active coordinator's, as of some time after this node's start."""
-        counts = (role.record_count for role in self._roles.values())
-        return max((count for count in counts if count is not None), default=None)
+        """Return the server's, as of some time after this node's start.
+
+        A paused coordinator can have been replaced while its replica link still seems open. So a
+        count is valid only from one that is alone, or from both.
+        """
+        roles = self._roles.values()
+        counts = [role.record_count for role in roles if role.record_count is not None]
+        is_valid = len(counts) == 2 or any(role.is_alone for role in roles)
+        return max(counts, default=None) if is_valid else None
 
     def list_loops(self) -> list[Awaitable[None]]:
         """Return the coroutines that must run beside `connect_active`."""

@@ -227,7 +227,7 @@ class Failover:
             self._role = self._create_follower()
         is_asking = self._link is None and terms.needs_votes and self._timer.may_ask_for_votes()
         record_count = ledger.record_count + ledger.has_pending_record()
-        is_current = terms.is_active and (terms.is_alone or self._link is not None)
+        is_current = terms.is_alone or self._link is not None
         self._roles.set_role(
             CoordinatorRole(
                 options.replica_index,
@@ -237,6 +237,7 @@ class Failover:
                 record_count if is_asking and self._is_healthy() else None,
                 terms.is_elected and 0 < ledger.record_count <= self._takeover_record_count,
                 ledger.record_count if is_current else None,
+                terms.is_alone,
             )
         )
         if self._link is None and not terms.is_active:
