@@ -282,8 +282,8 @@ class FaultInjector:
             if (original := self._choose_redundant_server()) is None:
                 return
             image = self.random.choice([*original.backups, original.get_image()]).copy()
-            name, server_index = original.name, original.server_index
-            world.coordinators.append(Node(f"{name}-copy", name, server_index, image=image))
+            names = f"{original.name}-copy", original.party_name
+            world.coordinators.append(Node(*names, original.server_index, image=image))
             world.start_node(world.coordinators[2])
         world.record_event(f"duplicate {world.coordinators[2].party_name}")
         for connection in list(self._choose_node().process.connections):
