@@ -64,3 +64,38 @@ announced attempt IDs still outlive a session, and a sum's overflow still outliv
 
 - A bank skips the comparison once it has accepted any record, even the setup of a long replay. That is safe: it has then seen the elected coordinator's role, and stored a vote for it.
 - A streamed job seemed able to leave the helper two records ahead of a current standby. No schedule stalled for that reason.
+
+## The commits after that reading
+
+A further independent test covered the last commits. It found no wrong result, lost step, leak or stall.
+
+| Commits | Check | Count | Result |
+|---|---|---|---|
+| f8835d1b, 942f16a8, cd1d2434 | Random schedules in which the queue sends one `Announce` or `Close` per 0.5, 3 or 10 ms. With top-ups, half use tail probes, and only five banks must store a plan | 126 with 14 banks and 130 top-ups in all, 72 of a private job and 30 of any job | No violation |
+| The same, e9add972, d69ecd21 | Real processes with `defer`, 12 banks, 7 workers and `single_host` | 100 steps, 23 pauses of banks, and SIGKILL to two workers and the helper | The reference's digest |
+| d45570b4 | `plan_step` and `can_fill_batch` against 0.2.0, for 2 to 1,000 banks, also of equal sizes | 20,000 steps of 500 jobs: 3,096 deferred, 5,682 refused | Equal. Each deferred plan is mixed with its base, and all debts end at zero |
+| e9add972, d69ecd21 | A `local` run of 0.2.0 with 7 workers resumes with 3 shards | 2: SGD with `wait`, Adam with `defer` | The reference's digest. `verify` and `audit` pass, and `verify --distributed` on the second |
+| e9add972 | A bank, a worker or either coordinator restarts with another `single_host` | 4 | Refused, with the key's name. The run ends correctly with the right file |
+| a6bf718f | Products against NumPy with AMX, AVX-512, AVX2 and portable code: five layouts, block edges, extreme limbs, and 1 to 64 bits | 30,611 on each | Equal |
+| fe2ae002 | `audit` of a run of 0.2.0, with the evidence of either release | 2 | Passed |
+
+af6bc5e2 and 4a083882 were read, and the latter's tests were run. The schedules above have at most 14 banks, so they imitate a long queue by its delay.
+
+**Timing of the AVX2 product.** For 144 x 256 x 192 words and 43 bits, left operands of zeros, sparse rows, dense rows and the largest value took 710 to 717 microseconds
+(medians of 500). Entries of 2**17 and uniform ones both took 1,079. So only the choice of the kernel shows. A dealer's rows have a norm of at most 2**15 in every plan,
+so it never changes: in two simulated jobs, each left operand had at most 15 bits or at least 60.
+
+**Replaced tests.**
+
+| Test | Finding |
+|---|---|
+| `test_paused_bank_without_a_replica_delays_no_commit` | As strict. With the random delay outliers, the longest gaps were 0.24 to 0.38 s with a pause and 0.25 to 0.35 s without, against a limit of about 0.36 s. Without them, it still fails under both policies if only nine successors may be open |
+| `test_standby_that_has_not_caught_up_asks_for_no_votes`, `test_bank_remembers_its_vote_after_a_restart` | As strict. Their three mutants fail, and both earlier scenarios with two standbys still pass |
+| `test_job_with_small_batches_is_within_the_benchmark_tolerance` (87889d9d) | **Not as strict**, as [its review](whole-run-distance.md#second-review) says: no test now expects 2e-3 of a small job's free run. It was an expected failure. The remaining test lost no assertion, and has twice the jobs and 28 gradients instead of 10 |
+
+**Wrong guesses.**
+
+- A postponed `Close` is lost when its session ends, so a kept bank seemed to refuse the next session's attempt at that record. The end of a session closes every bank's connection, and the bank then drops its attempts.
+- A queued `Announce` seemed able to arrive after its record. A commit needs each participant's `Done`, and a retry's `Announce` is behind it in the queue.
+
+**Left alone.** `duotrain consortium` with certificates writes a file without `single_host`, also over one that had it. That selects the usual division, with the same model.
