@@ -126,6 +126,5 @@ def _check_server_disks(world: World):
         paths = {path for path in node.image.files if path.startswith("payloads/")}
         extra_count = len(paths - set(map(get_payload_path, chain.list_required_digests())))
         # A process that never reached the other server does not know what that server still needs.
-        has_synchronized = node.monitor.committed_step > 0
-        limit = 0 if has_synchronized else MAX_STAGED_PAYLOAD_COUNT
+        limit = 0 if node.monitor.has_synchronized else MAX_STAGED_PAYLOAD_COUNT
         world.checker.require(extra_count <= limit, f"{node.name} has {extra_count} extra payloads")

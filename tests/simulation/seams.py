@@ -14,6 +14,7 @@ from duotrain.commit.fingerprints import SeedFingerprintLog
 from duotrain.commit.silo_head import SiloHeadStore
 from duotrain.coordinator.load_balancer import WorkerBalancer
 from duotrain.coordinator.orchestration.proposals import ProposalBuilder
+from duotrain.coordinator.shutdown import Shutdown
 from duotrain.coordinator.silos.record_stream import SiloLink
 from duotrain.silo.sums.released_sums import MaskedSum
 from duotrain.system import concurrency, internal_errors
@@ -120,6 +121,9 @@ def install_seams(world):
         if message.lacks_own_term:
             world.record_event("sum received without the own term", process.node.name)
 
+    def observe_synchronization(process, *_):
+        process.node.monitor.has_synchronized = True
+
     def draw_weights(process, balancer):
         weights = [process.random.choice([0, 1, 4]) for _ in range(world.scenario.worker_count)]
         weights[process.random.randrange(len(weights))] = 4
@@ -157,6 +161,7 @@ def install_seams(world):
         _substitute_in_process(WorkerBalancer, "get_weights", draw_weights),
         _substitute_in_process(ProposalBuilder, "_chooses_direct_reveals", choose_direct_reveals),
         _observe_method(MaskedSum, "add_part", observe_part),
+        _observe_method(Shutdown, "record_synchronization", observe_synchronization),
         _share_tables("scan_table"),
         _share_tables("open_table"),
         _observe_method(SeedFingerprintLog, "append_seed", world.checker.observe_seed),

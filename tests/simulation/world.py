@@ -68,6 +68,7 @@ class ObservedMonitor(Monitor):
     def __init__(self, world, process, *arguments):
         super().__init__(*arguments)
         self._world, self._process = world, process
+        self.has_synchronized = False
 
     def record_commit(self, step):
         self._world.checker.observe_commit(self._process, step)
