@@ -39,7 +39,7 @@ def collect_host(deployment, host, state_root, record_directory):
             kind = "evidence" if text else "evidence_error"
             writer.append_entry(kind, node=node.name, text=text or error)
         if node.role in SERVERS:
-            secret_arrays = collect_server(deployment, node, state_directory, writer)
+            secret_arrays += collect_server(deployment, node, state_directory, writer)
         elif node.role == "silo" and (state_directory / "result.json").exists():
             result = product.read_result(state_directory)
             head = product.read_silo_head(state_directory)

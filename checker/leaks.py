@@ -91,6 +91,8 @@ class LeakScanner:
         self.triples = {triple for triple in triples if len(set(triple)) == 3}
 
     def count_binary_matches(self, content, offsets):
+        if not len(self.pair_hashes):
+            return 0
         match_count = 0
         for offset in offsets:
             words = np.frombuffer(content[offset:], np.uint64, max(0, len(content) - offset) // 8)

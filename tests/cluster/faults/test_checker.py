@@ -1,6 +1,7 @@
 """One seeded run under faults passes the checker, and each check fails on a corrupted record."""
 
 import copy
+import dataclasses
 import functools
 import json
 import os
@@ -16,7 +17,7 @@ import pytest
 from safetensors import safe_open
 from safetensors.numpy import load_file, save_file
 
-from checker import checks, consent_checks, formats, leaks, product, recovery_checks
+from checker import checks, collector, consent_checks, formats, leaks, product, recovery_checks
 from checker.deployment import Options, prepare_deployment
 from checker.history import History
 from checker.loopback import run_loopback
@@ -410,7 +411,21 @@ def test_run_under_faults_passes_and_each_corruption_fails(tmp_path):
         messages = check_changed_entries(check, corrupt_entries)
         assert any(expected_text in message for message in messages), (expected_text, messages)
 
+    assert_empty_standby_hides_no_weights(deployment, tmp_path)
     assert_damaged_files_are_detected(tmp_path / "state", tmp_path / "copy")
+
+
+def assert_empty_standby_hides_no_weights(deployment, directory):
+    """The standby has no log to replay, so the scan needs the other coordinator's weights."""
+    deployment, host = copy.deepcopy(deployment), "127.0.0.2"
+    deployment.nodes["helper.1"] = dataclasses.replace(deployment.nodes["helper"], name="helper.1")
+    state_root = shutil.copytree(directory / "state" / host, directory / "standby-state")
+    (state_root / "helper.1").mkdir()
+    tensors = load_file(directory / "state" / "127.0.0.3" / "bank-01" / "model.safetensors")
+    (state_root / "helper.1" / "weights").write_bytes(tensors["server.0.weight"].tobytes())
+    collector.collect_host(deployment, host, state_root, directory / "standby-records")
+    [scan] = find_entries(read_entries([directory / "standby-records"]), "scan", "helper.1")
+    assert "pairs of weights" in " ".join(scan["findings"])
 
 
 def assert_damaged_files_are_detected(state_root, copy_directory):
@@ -517,3 +532,8 @@ def test_scanner_finds_planted_plaintext(tmp_path, case):
     (tmp_path / name).write_bytes(content)
     findings = leaks.LeakScanner([WEIGHTS], [STORAGE_KEY]).scan_file(tmp_path / name)
     assert expected_text in " ".join(findings) if expected_text else findings == []
+
+
+def test_scanner_accepts_statistics_without_a_pair_of_values(tmp_path):
+    (path := tmp_path / "output.log").write_text("step 1 of 300 is committed")
+    assert leaks.LeakScanner([np.zeros(1), np.ones(1)]).scan_file(path) == []
