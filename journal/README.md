@@ -108,6 +108,7 @@ time, and [docs/](../docs) describes the product. [bugs/](bugs) has one entry pe
 - [Planning deferred steps](deferral-plans.md)
 - [What the attempts of one step may differ by](retry-differences.md)
 - [Final plans and top-ups](top-ups.md)
+- [What `defer` costs with many banks on one host](pause-overhead.md)
 
 ## The data path
 

@@ -154,7 +154,7 @@ Steal is in CPU seconds, over the whole run.
 - **Profile** of a run with pauses at 1,000 banks, on a shared Intel Xeon (150 steps per minute, 24 aborts, longest gap 0.65 s). `_announce` has 41% of the orchestrator's samples, against 24% under `wait`.
   In four small banks, the write of the plan file has as many samples as `SiloAttempt.run`. Samples include time in system calls.
 
-Next: trace one top-up at 1,000 banks, and make a bank's plan write cheaper than the replacement of a file.
+[A later entry](pause-overhead.md) has the trace and the fixes.
 
 ### `wait` at 1,000 banks against d26514a
 
