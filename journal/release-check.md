@@ -66,6 +66,26 @@ These alarms were the checker's own:
 The first `top-ups` scenario passed without one top-up, which only a counter in a copy of the source showed. With 10 banks, a late bank's rows change most
 other counts. With 20 banks and pauses of the 8 smallest, a run had 8 top-ups, and a fault ended 4 of them.
 
+## The review of the checker
+
+A second model, which wrote neither the product nor the checker, repeated the check on 08f7e4fc and 9292340c. It also reviewed those four corrections, and the audit of finding 3.
+
+| Correction | As strict as the promise? | Evidence |
+|---|---|---|
+| Narrow sums | **No.** The scan knows no payload's width, so it accepts a 48-bit mask on any payload with small values | Of planted payloads, it reported those without a mask or with one of 40 bits, and missed a 48-bit mask on words of 60 and of 64 bits. `tests/cluster/privacy` tests the exact width. In 59 real payloads of 53 bits, the top 12 bits were uniform |
+| A decided record | Yes | It exempts one commit, and only one that precedes the restarted coordinator's first `training` or `waiting` event |
+| No fingerprints | Yes | One coordinator in the 36 runs had none, and it had no `begin_term` event |
+| Clock offset | Only up to the limit, which was about one step's time | The 36 runs used the default of 0.1 s. At the end of the power-loss runs, the clocks were within 0.044 and 0.021 s, and no report there preceded its commit time |
+| A replaced coordinator's audit | Yes, and stricter than before | The joint audit now includes a standby that missed the end. Six did, each after a fault within 1.5 s of the last commit |
+
+On a single clock, four reports of the helper preceded the logged commit time by 2 to 7 ms. The helper confirms first, but its disk was replaced before its log was read, so only the orchestrator's later time remained.
+
+**One scenario crashed the checker.** The scan searched for the weights of the host's last coordinator. An emptied standby that missed the end has no log, so the scan omitted the weights
+without a message, and in `overflow-defer` it had no value at all. It now searches for the weights of every coordinator of the host. The same run's state and records then passed.
+Tests: `assert_empty_standby_hides_no_weights` and `test_scanner_accepts_statistics_without_a_pair_of_values`.
+
+08f7e4fc passed although it had the [stale record count](bugs/lost-votes-second-coordinator.md), which loses steps. No scenario restores every bank while both servers' current coordinators are down, so only the simulation tests that fix.
+
 ## A coordinator's memory
 
 All runs used `defer` and the benchmark model, unless stated. *Live* bytes are those of glibc's `mallinfo2`.
@@ -82,7 +102,7 @@ A cancelled task keeps its `CancelledError` until someone retrieves it. The trac
 objects and not bytes, so it seldom reached them. `discard_futures` now retrieves the error. A forced collection after each abort was rejected, because it would delay the retry.
 Test: `test_discarded_task_keeps_no_local_variable_alive`.
 
-**The resident memory with 60 banks had not levelled off when that run was stopped at step 2,615**, so its digest was not checked either. From step 933 on, the three threads' malloc arenas
+The run with 60 banks was still growing when it was stopped at step 2,615, without a digest. From step 933 on, the three threads' malloc arenas
 grew from 33 to 47 MiB, the touched part of the main heap from 83 to 97 MiB within an unchanged size, and the other anonymous mappings by about 1 MiB.
 The smaller runs suggested fragmentation, which was mostly a wrong guess.
 
@@ -114,8 +134,19 @@ A *term* is a `begin_term` event, at a start, a takeover or a standby's return. 
 | After 9cfd5274 | Scenarios | 17 | 11,263 | 158, 49, 202 | 50, 0 | 0 | 233 | 5, 3, 9 | 170,627 | Finding 3, twice |
 | Just before b4fcca01 | Power losses | 3 | 6,500 | 6, 13, 34 | 18, 0 | 21 | 36 | 0, 0, 2 | 100,585 | Finding 4 |
 | 7cd3cac9 | Scenarios | 14 | 9,200 | 205, 62, 184 | 89, 27 | 0 | 228 | 5, 3, 6 | 154,363 | None |
+| 08f7e4fc, seed 47 | Power losses | 3 | 6,500 | 36, 43, 97 | 39, 0 | 32 | 56 | 0, 0, 2 | 102,715 | None |
+| 08f7e4fc, seed 47 | Scenarios | 15 | 10,200 | 197, 64, 198 | 119, 69 | 0 | 271 | 5, 3, 4 | 173,976 | None. The checker crashed once |
+| 9292340c, seed 83 | Power losses | 3 | 6,500 | 26, 25, 47 | 7, 0 | 49 | 53 | 0, 0, 2 | 104,010 | None |
+| 9292340c, seed 83 | Scenarios | 15 | 10,201 | 177, 61, 188 | 98, 71 | 0 | 263 | 5, 3, 5 | 173,874 | None |
 
-The power losses came with 16 one-way partitions. A fifteenth scenario of the last row, `private-lost-disks`, was at step 675 when its machine was returned. With the same seed on 83c5b4c3, it passed on the development machine, with 64 faults.
+The power losses came with 24 one-way partitions. On 7cd3cac9, `private-lost-disks` was at step 675 when its machine was returned. With the same seed on 83c5b4c3, it passed on the development machine.
+In the last four rows, the ignored timing checks had four messages: commits 2.2, 2.2 and 4.8 s after a restart, the last during a partition, and a paused bank that `/health` did not name for 4.0 s. A takeover overlapped that pause, and a `waiting` event named the bank after 3.5 s.
 About 25 earlier scenarios, which developed the checker, are not counted. Finding 1 came from them.
 
-`agent_faults.py` ran once, with 2 banks and two runs at a time: 37 faults, 27 submissions of which 26 were confirmed, 8 approved and 31 withheld runs, 17 digests and no violation.
+`agent_faults.py` ran with 2 banks and two runs at a time:
+
+| Commit | Faults | Submissions, confirmed | Runs approved, withheld | Digests | Violations |
+|---|---|---|---|---|---|
+| Before 08f7e4fc | 37 | 27, 26 | 8, 31 | 17 | None |
+| 08f7e4fc, seed 47 | 37 | 36, 36 | 10, 43 | 20 | None |
+| 9292340c, seed 83 | 32 | 24, 23 | 10, 27 | 20 | None |
