@@ -150,3 +150,9 @@ About 25 earlier scenarios, which developed the checker, are not counted. Findin
 | Before 08f7e4fc | 37 | 27, 26 | 8, 31 | 17 | None |
 | 08f7e4fc, seed 47 | 37 | 36, 36 | 10, 43 | 20 | None |
 | 9292340c, seed 83 | 32 | 24, 23 | 10, 27 | 20 | None |
+
+## A halt that one bank missed
+
+After those checks, one full test run of four had a bank that stayed in `connecting` although both servers had halted on its report of lost steps. No data was affected.
+The events suggest this order: the orchestrator sent `Finish` to the helper first, the helper exited before it had admitted the bank, and the bank then closed
+both connections before the orchestrator's `Finish` arrived. A coordinator now sends `Finish` to the banks first. The counts above precede that change of order.

@@ -214,15 +214,16 @@ class Coordinator:
             node.workers.report_progress(node.monitor.committed_step, node.monitor.head_index)
 
     def _broadcast(self, message: messages.Finish) -> None:
+        """Silos come first: once the other server exits, a silo closes this connection too."""
         node = self._node
-        node.peer.send(message)
-        if not node.shutdown.has_ended:  # A worker then discards the end of a rolled-back run.
-            node.workers.report_progress(node.monitor.committed_step, node.monitor.head_index)
-        node.workers.broadcast(message)
         for connection in self._admission.connections:
             if failure := node.range_checks.file.failure:  # The silo's report may be in flight.
                 connection.send(failure)
             connection.send(message)
+        node.peer.send(message)
+        if not node.shutdown.has_ended:  # A worker then discards the end of a rolled-back run.
+            node.workers.report_progress(node.monitor.committed_step, node.monitor.head_index)
+        node.workers.broadcast(message)
 
     async def accept_connection(self, connection: Connection) -> None:
         node = self._node
