@@ -154,5 +154,7 @@ About 25 earlier scenarios, which developed the checker, are not counted. Findin
 ## A halt that one bank missed
 
 After those checks, one full test run of four had a bank that stayed in `connecting` although both servers had halted on its report of lost steps. No data was affected.
-The events suggest this order: the orchestrator sent `Finish` to the helper first, the helper exited before it had admitted the bank, and the bank then closed
-both connections before the orchestrator's `Finish` arrived. A coordinator now sends `Finish` to the banks first. The counts above precede that change of order.
+The orchestrator sent `Finish` to the helper first, the helper exited before it had admitted the bank, and the bank then closed
+both connections before the orchestrator's `Finish` arrived. A coordinator now sends `Finish` to the banks first.
+With a sleep after the message to the helper, and another before the helper's admission, real processes hung with the old order and halted with the new one.
+The counts above precede that change of order.
