@@ -158,3 +158,21 @@ The orchestrator sent `Finish` to the helper first, the helper exited before it 
 both connections before the orchestrator's `Finish` arrived. A coordinator now sends `Finish` to the banks first.
 With a sleep after the message to the helper, and another before the helper's admission, real processes hung with the old order and halted with the new one.
 The counts above precede that change of order.
+
+## The check after that change
+
+A further independent tester repeated the check on 54de686, with seed 29.
+
+| | Runs | Steps | Kills, SIGTERM, pauses | Disks emptied, restored | Power losses | Seeds compared |
+|---|---|---|---|---|---|---|
+| Power losses | 3 | 6,500 | 9, 15, 35 | 7, 0 | 39 | 102,678 |
+| Scenarios | 15 | 10,201 | 197, 62, 206 | 94, 83 | 0 | 175,222 |
+
+The digest, durability and attempt checks passed in all 18 runs. Under agents, 46 faults gave 29 digests and no violation.
+**Four runs failed as first judged.** No run was repeated, and the checker was not changed.
+
+| Run | Message | Cause | State |
+|---|---|---|---|
+| `exports`, `private` | Other row counts than the schedule's | The machines lacked AVX-512, so `synth` generated other rows there, and so another holdout | The same records pass against a schedule from those rows |
+| `rewinds` | The rewind is to step 64, and the backups have 65 | Only the active coordinators had record 65, and no node had reported it. The checker's `read_disk_step` counts unconfirmed records | Still fails in the checker |
+| `upgrade-defer` | Step 259 was reported 0.41 s early | The helper confirmed it while the orchestrator was paused, and lost its disk before its log was sampled. Only the orchestrator's later time survived | Still fails in the checker. The cause is inferred from the timeline |
