@@ -27,7 +27,7 @@ import numpy as np
 from duotrain.net.errors import NetworkError, ProtocolError
 from duotrain.ring.types import WORD_BYTES, Words
 
-PROTOCOL_VERSION = 13
+PROTOCOL_VERSION = 14
 MAX_HEADER_BYTES = 64 * 2**20
 MAX_PAYLOAD_BYTES = 3 * 2**30
 """Servers copy a checkpoint in one message, and it includes the sparse embedding tables."""
