@@ -11,6 +11,7 @@ with newer code. The archives contain the keys of the parties, which protect onl
 
 import csv
 import json
+import os
 import shutil
 import signal
 import sys
@@ -111,15 +112,37 @@ RUNS = {
         10,
         {"data": {"validation_fraction": 0.2}, "model": {"warm_start": "format-3.safetensors"}},
     ),
+    "warm_start": (
+        10,
+        {"data": {"validation_fraction": 0.2}, "model": {"warm_start": "start.safetensors"}},
+    ),
     "module": (10, create_module_job("GatedLinear")),
     "module_with_hook": (10, create_module_job("ClippedLinear")),
     "rewound": (10, {}),
     "server_only_rewound": (10, {"model": {"silo": []}}),
+    "narrow_sums": (10, {"data": {"categorical": CATEGORICAL}}),
+    "standbys_interrupted": (8, {"training": {"steps": 120, "checkpoint_interval": 6}}),
+    # An emptied server copied old records in the background only if it lacked 64 validations.
+    "backfill_interrupted": (
+        76,
+        {
+            "data": {
+                "label": "f2",
+                "numeric": ["f0", "f1"],
+                "log1p": [],
+                "validation_fraction": 0.2,
+            },
+            "model": {"loss": {"type": "mse"}},
+            "training": {"steps": 110, "checkpoint_interval": 68},
+            "validation": {"interval": 1},
+        },
+    ),
 }
 """The stop step and the overrides of SMALL_JOB for each stored run."""
 WARM_START_ARCHIVES = {
     "format-1.safetensors": "2c5c32f/noncanonical.tar.xz",
     "format-3.safetensors": "d26514a/sgd.tar.xz",
+    "start.safetensors": "0c1e8b0/sgd.tar.xz",
 }
 
 REFERENCE_JOBS = {
@@ -232,6 +255,45 @@ def run_with_deferral(workspace, stop_step):
         return cluster.wait_for_result()
 
 
+def interrupt_after_takeover(workspace, stop_step):
+    """Kill both active coordinators, and stop the run once their standbys commit steps.
+
+    The first replicas return as the standbys, so every directory has a term and a chain.
+    """
+    names = "orchestrator", "helper"
+
+    def wait_for_step(step, suffix):
+        for name in names:
+            directory = workspace.run_directory / f"{name}{suffix}"
+            wait_until(lambda d=directory: any(d.glob("payloads/*")), "first payload")
+            wait_until(lambda d=directory: len(workspace.read_log(d.name)) >= step, f"step {step}")
+
+    with workspace.start_cluster(has_standbys=True) as cluster:
+        wait_for_step(stop_step, ".1")
+        with cluster.launcher.suspend_restarts(*names):
+            for name in names:
+                cluster.signal_party(name, signal.SIGKILL, index=0)
+            wait_for_step(takeover_step := len(workspace.read_log()) + 3, ".1")
+            cluster.signal_party("bank-000", signal.SIGSTOP)
+        wait_for_step(takeover_step, "")
+        cluster.launcher.request_stop()
+        cluster.signal_party("bank-000", signal.SIGCONT)
+
+
+def interrupt_backfill(workspace, stop_step, hook_directory):
+    """Empty the helper, and stop once it has confirmed `stop_step` without the old records."""
+    workspace.run_cluster(stop_step=stop_step - 4)
+    shutil.rmtree(workspace.run_directory / "helper")
+    hook_directory.mkdir()
+    (hook_directory / "sitecustomize.py").write_text(
+        "import asyncio\n"
+        "from duotrain.commit.replication.backfill import Backfill\n"
+        "Backfill._copy_batch = lambda *_: asyncio.Event().wait()\n"
+    )
+    with mock.patch.dict(os.environ, PYTHONPATH=str(hook_directory)), workspace.start_cluster():
+        wait_until(lambda: len(workspace.read_log()) >= stop_step, "commit of stop_step")
+
+
 def create_run_table(row_count):
     table = create_table(row_count)
     merchants, labels = table["merchant"].to_pylist(), table["is_fraud"].to_pylist()
@@ -297,7 +359,12 @@ def create_run_fixture(directory, output_directory, name):
         approve_rollback(workspace, directory / "backup")
         approved = copy_without_logs(run_directory.parent, directory / "approved")
         write_archive(approved, output_directory / f"{name}_pending_approval.tar.xz")
-    if name.endswith("_interrupted"):  # The nodes get SIGTERM, and no model is released.
+    options = {"has_separate_hosts": True} if name == "narrow_sums" else {}
+    if name == "standbys_interrupted":
+        interrupt_after_takeover(workspace, stop_step)
+    elif name == "backfill_interrupted":
+        interrupt_backfill(workspace, stop_step, directory / "hook")
+    elif name.endswith("_interrupted"):  # The nodes get SIGTERM, and no model is released.
         with workspace.start_cluster():
             wait_until(lambda: any(run_directory.glob("orchestrator/payloads/*")), "first payload")
             wait_until(lambda: len(workspace.read_log()) >= stop_step, "commit of stop_step")
@@ -305,7 +372,7 @@ def create_run_fixture(directory, output_directory, name):
         if is_deferred:
             result = run_with_deferral(workspace, stop_step)
         else:
-            result = workspace.run_cluster(stop_step=stop_step)
+            result = workspace.run_cluster(stop_step=stop_step, **options)
         expected = describe_release(workspace, result, directory / "scores.csv")
     last_record = read_history(run_directory / "orchestrator").get_steps()[-1].record
     if is_deferred and not any(last_record.debts):
@@ -315,7 +382,7 @@ def create_run_fixture(directory, output_directory, name):
         "debts": list(last_record.debts),
         "log": workspace.read_log(),
     }
-    if run_cli("evidence", "--help").returncode == 0:
+    if name != "backfill_interrupted" and run_cli("evidence", "--help").returncode == 0:
         evidence_path = run_directory.with_name("evidence.json")
         run_cli("evidence", "--run-dir", run_directory, "-o", evidence_path).check_returncode()
     stored = copy_without_logs(run_directory.parent, directory / "stored")
