@@ -8,9 +8,9 @@ from typing import Annotated
 
 import msgspec
 
-SETUP_VERSION = 6
+SETUP_VERSION = 7
 CATEGORY_VERSION = 4
-_CATEGORY_VERSION_BY_SETUP_VERSION = {1: 1, 2: 2, 3: 3, 4: 3, 5: 3, SETUP_VERSION: CATEGORY_VERSION}
+_CATEGORY_VERSION_BY_SETUP_VERSION = {1: 1, 2: 2, 3: 3, 4: 3, 5: 3, 6: 4, 7: CATEGORY_VERSION}
 
 SetupVersionNumber = Annotated[int, msgspec.Meta(ge=1, le=SETUP_VERSION)]
 CategoryVersionNumber = Annotated[int, msgspec.Meta(ge=1, le=CATEGORY_VERSION)]
@@ -157,3 +157,8 @@ class RunRules(msgspec.Struct, frozen=True):
     def fuses_large_batches(self) -> bool:
         """Whether batches above 16,384 rows keep fused layers, instead of truncating each row."""
         return self.setup_version >= 6
+
+    @property
+    def checks_tables_strictly(self) -> bool:
+        """Whether copied rows, doubtful keys and dates, and unused date formats are refused."""
+        return self.setup_version >= 7
