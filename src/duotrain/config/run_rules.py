@@ -162,3 +162,13 @@ class RunRules(msgspec.Struct, frozen=True):
     def checks_tables_strictly(self) -> bool:
         """Whether copied rows, doubtful keys and dates, and unused date formats are refused."""
         return self.setup_version >= 7
+
+    @property
+    def pins_best_weights(self) -> bool:
+        """Whether a step's first export decides `release_best` in every job, not only on shares."""
+        return self.setup_version >= 7
+
+    @property
+    def compares_class_counts(self) -> bool:
+        """Whether the setup of a private job compares each class's row count with its minimum."""
+        return self.setup_version >= 7
