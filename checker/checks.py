@@ -190,7 +190,7 @@ def check_files(history, limits):
         documented = EVENT_FIELDS.get(event["event"])
         if documented is None or set(event) - documented - {"time", "event", "node"}:
             yield f"{event['node']} logged an undocumented `{event['event']}` with {sorted(event)}"
-        if event["event"] == "warning" and not recovery_checks.is_overflow(event):
+        if event["event"] == "warning":
             yield f"{event['node']} released an incomplete result: {event['reason']}"
 
 
@@ -493,7 +493,6 @@ def measure_history(history, limits):
         "healthy_deferrals": len(list(find_healthy_deferrals(history, limits))),
         "faults": dict(Counter(entry["action"] for entry in history.entries["fault"])),
         "operations": dict(Counter(entry["action"] for entry in operations.values())),
-        "overflows": sum(map(recovery_checks.is_overflow, history.events)),
         "models": len(history.models),
         "restarts": len(history.entries["start"]) - len(history.deployment.nodes),
         "aborts": sum(event["event"] == "abort" for event in history.events),
@@ -531,7 +530,6 @@ CHECKS = (
     consent_checks.check_attempts,
     consent_checks.check_privacy_bounds,
     recovery_checks.check_rewinds,
-    recovery_checks.check_narrow_sums,
     check_resources,
     check_memory_growth,
     check_states,

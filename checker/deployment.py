@@ -199,7 +199,7 @@ def assign_nodes(options, silo_names, job):
 
 
 def plant_outliers(path, row_indexes):
-    """Bounds `f00`, except in the rows at `row_indexes`, which overflow a narrow sum."""
+    """Bounds `f00`, except in the rows at `row_indexes`, which no server may notice."""
     import pyarrow.parquet
 
     columns = pyarrow.parquet.read_table(path).to_pydict()

@@ -149,14 +149,7 @@ def is_uniform(block):
     return ((counts - expected_count) ** 2).sum() / expected_count <= MAX_CHI_SQUARE
 
 
-def remove_unmasked_bytes(block):
-    """A narrow sum's words are below 2**60, and only their low 48 bits are certainly masked."""
-    words = np.frombuffer(block, np.uint8, len(block) // 8 * 8).reshape(-1, 8)
-    is_narrow = words[:, 7:] < 16
-    return words[~is_narrow | (np.arange(8) < 6)].tobytes()
-
-
 def count_nonuniform_blocks(content):
     offsets = range(0, len(content), BLOCK_SIZE_BYTES)
     blocks = (content[offset : offset + BLOCK_SIZE_BYTES] for offset in offsets)
-    return sum(not (is_uniform(b) or is_uniform(remove_unmasked_bytes(b))) for b in blocks)
+    return sum(not is_uniform(block) for block in blocks)

@@ -116,7 +116,7 @@ def finish_with_lost_disks(loopback, generator):
         inject_until_step(loopback, generator, step, draw_lost_disks)
 
 
-def inject_at_overflow(loopback, generator):
+def inject_at_outliers(loopback, generator):
     inject_near_step(loopback, generator, loopback.deployment.outlier_step)
     loopback.inject_overlapping_faults([(loopback.deployment.list_nodes("silo")[0], "empty", 0)])
     finish_with_takeovers(loopback, generator)
@@ -176,13 +176,13 @@ SCENARIOS = {
     "top-ups": (vary_job(SHARED_JOB, DEFER, silos=20, workers=3), finish_with_lost_workers),
     "lost-disks": (vary_job(SHARED_JOB, DEFER), finish_with_lost_disks),
     "private-lost-disks": (PRIVATE_JOB, finish_with_lost_disks),
-    "overflow": (
+    "outliers": (
         vary_job(SHARED_JOB, rows=80_000, steps=300, outlier_step=150),
-        inject_at_overflow,
+        inject_at_outliers,
     ),
-    "overflow-defer": (
+    "outliers-defer": (
         vary_job(SHARED_JOB, DEFER, silos=8, rows=80_000, steps=300, outlier_step=100),
-        inject_at_overflow,
+        inject_at_outliers,
     ),
     "rewinds": (vary_job(SHARED_JOB, DEFER, steps=800), rewind_twice),
     "private-rewinds": (PRIVATE_JOB, rewind_twice),

@@ -1,5 +1,7 @@
 # Narrow sums, and the order of a slow bank's terms
 
+Narrow sums were [removed](bugs/overflow-reveals-fraud-row.md) after 0c1e8b0, which has their code and `benchmarks/sum_widths.py`.
+
 ## Problem
 
 Whatever its rows, a bank uploads its term of the silo sum (1.19 MB in the main job) and of the server sum (0.35 MB), and downloads

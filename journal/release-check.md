@@ -23,7 +23,7 @@ check with its evidence, and the promises that it cannot see. These are P1 to P7
 | A takeover needs no operator and loses no step, also at both servers and with old disks | [Standbys](../docs/standby-coordinators.md) | `completeness`, `durability` | `streaming`, `lost-disks` |
 | An abort discards the streamed material | [Streaming](../docs/streaming.md) | `randomness`, `digests` | `streaming`, `streaming-defer` |
 | A lost worker changes no result, also during a top-up | [Lost workers](../docs/lost-workers.md) | `digests`, `batches` | `top-ups` |
-| An overflow costs a retry, and no narrow step follows | [Narrow sums](../docs/threat-model.md#narrow-sums) | `narrow_sums`, `digests` | `overflow`, `overflow-defer` |
+| An overflow costs a retry, and no narrow step follows | [Narrow sums](narrow-sums.md) | `narrow_sums`, `digests` | `overflow`, `overflow-defer` |
 | Both servers' loss halts the run until a rewind, after which a private job only repeats its release | [Recovery](../docs/recovery.md), [Releases](../docs/releases.md) | `rewinds`, `consent` | `rewinds`, `private-rewinds`, `rewound-release` |
 | A run of 0.2.0 resumes with its digest | [Compatibility](../docs/compatibility.md) | All | `upgrade`, `upgrade-defer`, `upgrade-private` |
 | A confirmed submission is never lost, starts only with every approval, and trains once | [Agents](../docs/agents.md#faults-and-trust) | `benchmarks/agent_faults.py` | Concurrent runs |

@@ -1,6 +1,6 @@
 # With small batches, an overflow of the narrow sum showed the servers a fraud label
 
-**Status.** Fixed for ordinary rows. An extreme outlier can still overflow, as the [threat model](../../docs/threat-model.md#narrow-sums) states.
+**Status.** Fixed for ordinary rows. An extreme outlier still overflowed, so narrow sums were [removed](overflow-reveals-fraud-row.md).
 
 **Found by.** The independent test of narrow sums, which compared each bank's term with its share in the reference.
 

@@ -198,9 +198,7 @@ class Checker:
         self.require(record.step == step, f"P2: record {index} has step {record.step}, not {step}")
         is_full = record.kind != "step" or sum(record.row_counts) == self._job.training.batch_size
         self.require(is_full, f"P5: step {step} has the row counts {record.row_counts}")
-        steps = (other for other in self.reported_records if other.kind == "step")
-        is_valid = not record.sum_bit_count or all(other.sum_bit_count for other in steps)
-        self.require(is_valid, f"step {step} has a narrow sum after a step with full words")
+        self.require(not record.sum_bit_count, f"step {step} has a narrow sum")
         if record.debts:
             self._record_event("rows deferred", str(record.debts))
         self.reported_records.append(record)

@@ -1,4 +1,4 @@
-"""Random schedules that combine takeovers and lost workers with top-ups, streaming or overflows."""
+"""Random schedules that combine takeovers and lost workers with top-ups or streaming."""
 
 import contextlib
 from random import Random
@@ -6,7 +6,6 @@ from random import Random
 from simulation import standby_runs
 from simulation.disk_image import DiskImage
 from simulation.faults import FaultInjector
-from simulation.mutant_schedules import overflow_once
 from simulation.scenario import SERVER_NAMES, TOP_UP_FIELDS
 from simulation.schedule import Outcome
 from simulation.seams import EARLY_SUM_EVENT
@@ -113,7 +112,7 @@ class CombinedFaults:
 def run_combined_schedule(seed: int, **scenario_fields) -> Outcome:
     random = Random(seed)
     fields = draw_fields(random) | scenario_fields
-    with overflow_once(random.randint(1, 200)), standby_runs.start_run(**fields) as run:
+    with standby_runs.start_run(**fields) as run:
         world = run.world
         world.random.seed(seed)
         with contextlib.suppress(AssertionError):

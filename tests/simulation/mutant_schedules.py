@@ -4,19 +4,14 @@ Each fault follows an event, so the schedules do not depend on the latencies of 
 """
 
 import asyncio
-import contextlib
 from unittest import mock
 
 from duotrain.silo.delivery_reader import RecordDeliveryReader
-from duotrain.training import sum_encoding
 from simulation.scenario import SERVER_NAMES, SILO_NAMES
 from simulation.scripted import start_run
 
 DELAY_SECONDS = 1.0
 """Simulated time, equal to at least 100 round trips."""
-
-NARROW_BIT_COUNT = 50
-"""The width of the simulated job's narrow sums."""
 
 
 def announce_step_during_a_skipping_replay():
@@ -76,37 +71,3 @@ def abort_with_queued_material():
 def restart_with_queued_material():
     """Each silo's new process prepares every record once, so only stored seeds can repeat."""
     _drop_queued_material(f"{name}.0" for name in SILO_NAMES)
-
-
-def overflow_a_narrow_sum():
-    """The sums need more than 24 bits from the first step on."""
-    with (
-        mock.patch.multiple(sum_encoding, MIN_SUM_BIT_COUNT=24, ROW_MARGIN_BITS=-64),
-        mock.patch("simulation.checker.MAX_SIGN_BYTE_FRACTION", 0.9),  # 5 of 8 bytes are cleared.
-        start_run(step_count=3, has_several_hosts=True) as run,
-    ):
-        run.check_end()
-        assert list_sum_bit_counts(run) == [0, 0, 0]
-        assert len(run.list_aborts()) == 1
-
-
-def restart_after_an_overflow():
-    with overflow_once(call_count=7), start_run(step_count=12, has_several_hosts=True) as run:
-        run.wait_until(lambda: 0 in list_sum_bit_counts(run))
-        for name in run.nodes:
-            run.restart_node(name)
-        run.check_end()
-        assert list_sum_bit_counts(run) == [NARROW_BIT_COUNT] * 2 + [0] * 10
-
-
-def list_sum_bit_counts(run):
-    records = run.world.checker.reported_records
-    return [record.sum_bit_count for record in records if record.kind == "step"]
-
-
-@contextlib.contextmanager
-def overflow_once(call_count):
-    """Fail only that range check of a term, counted over all banks. Yield the check's mock."""
-    with mock.patch.object(sum_encoding.SumEncoding, "fits_share") as check:
-        check.side_effect = lambda *_: check.call_count != call_count
-        yield check

@@ -202,8 +202,8 @@ MUTANTS = {
         [
             Edit(
                 "worker.sums:Sums._add_messages",
-                "total += encoding.unpack(words, total.size)",
-                "total += encoding.unpack(words, total.size)"
+                "total += ring.unpack(words, total.shape)",
+                "total += ring.unpack(words, total.shape)"
                 ' * ((key, sender, self._task_plan.attempt.step) != ("term", 1, 2))',
             ),
             Edit(
@@ -218,43 +218,11 @@ MUTANTS = {
         [
             Edit(
                 "silo.sums.released_sums:MaskedSum._complete_parts",
-                "part, terms)",
-                "part, terms[:1])",
+                "np.add(*terms,",
+                "np.add(terms[0], 0,",
             )
         ],
         _FINAL_PLANS,
-    ),
-    "send_a_term_that_overflows": Mutant(
-        "differs from the reference's",
-        [
-            Edit(
-                "silo.sums.narrow_terms:NarrowTermCheck.admit_term",
-                "if encoding.",
-                "if encoding or encoding.",
-            )
-        ],
-        run_script=schedules.overflow_a_narrow_sum,
-    ),
-    "forget_an_overflow_at_a_restart": Mutant(
-        "narrow sum after a step with full words",
-        [
-            Edit(
-                "coordinator.orchestration.proposals:ProposalBuilder._choose_sum_bit_count",
-                "if is_allowed",
-                "if True",
-            ),
-            Edit(
-                "coordinator.helper:Helper._check_sum_bit_count",
-                "not attempt.sum_bit_count",
-                "True",
-            ),
-            Edit(
-                "silo.sums.narrow_terms:NarrowTermCheck.admit_term",
-                "if self._has_overflowed",
-                "if False",
-            ),
-        ],
-        run_script=schedules.restart_after_an_overflow,
     ),
     "serve_the_last_silo_with_two_terms_missing": Mutant(
         "P2",

@@ -1,4 +1,4 @@
-"""Takeovers and lost workers during top-ups, streaming and overflows of narrow sums."""
+"""Takeovers and lost workers during top-ups and streaming."""
 
 import pytest
 

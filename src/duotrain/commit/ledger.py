@@ -185,7 +185,6 @@ class Ledger:
         row_counts: Iterable[SupportsInt] = (),
         debts: Iterable[SupportsInt] = (),
         roster: Iterable[RosterEntry] = (),
-        sum_bit_count: int = 0,
     ) -> Record:
         """Return the successor of `head`, or `head` if the helper already copied `attempt`."""
         head = self._store.get_head()
@@ -207,7 +206,6 @@ class Ledger:
             setup_version=SETUP_VERSION if kind == "setup" else 0,
             rewind_count=self.run.rewind_count,
             run_id=self.run.id if kind == "setup" else None,
-            sum_bit_count=sum_bit_count,
         )
 
     async def add_tags(self, record: Record) -> Record:

@@ -82,7 +82,8 @@ class Record(RecordHeader, frozen=True, array_like=True):
         tags: Each server's `compute_record_tag`, the orchestrator's first. Empty before version 3.
         rewind_count: That of the `[run]` table under which the record was built.
         run_id: None except for a "setup" whose `[run]` table has an ID.
-        sum_bit_count: 0 except for a "step" with a narrow sum; see training/sum_encoding.py.
+        sum_bit_count: 0, except in a "step" of release 0.3.0 whose dense gradient in "released" is
+            masked modulo 2**sum_bit_count.
     """
 
     row_counts: tuple[int, ...] = ()

@@ -179,7 +179,6 @@ class CoordinatorAttempt:
             attempt.row_counts,
             self.next_head.debts,
             context.silos.roster.create_entries(attempt.id) if attempt.kind == "setup" else (),
-            attempt.sum_bit_count,
         )
         # With the helper's tag, the orchestrator can commit the record through a synchronization.
         if context.server_index and not context.range_checks.file.allows_commit(attempt):

@@ -16,7 +16,6 @@ from duotrain.net.liveness import SERVER_POLL_SECONDS
 from duotrain.protocol import messages
 from duotrain.protocol.attempts import (
     admit_attempt,
-    allows_narrow_sum,
     approve_attempt,
     check_succession,
     get_chain_head,
@@ -192,7 +191,6 @@ class Helper:
         parent = self._find_parent(attempt)
         check_succession(attempt, parent)
         self._check_cache_id(attempt)
-        self._check_sum_bit_count(attempt)
         begin = asyncio.get_running_loop().create_future()
         proposal = Proposal(attempt, is_plan_final, parent, begin)
         proposal.task = asyncio.create_task(self._run_proposal(proposal))
@@ -223,14 +221,6 @@ class Helper:
             refuse_attempt(attempt, "its cache_id does not name the newest server state")
         if attempt.is_step_cached and attempt.cache_id != self._newest_step_id:
             refuse_attempt(attempt, "it has is_step_cached, but its cache_id does not name a step")
-
-    def _check_sum_bit_count(self, attempt: messages.Attempt) -> None:
-        if not attempt.sum_bit_count:
-            return
-        steps = (item.attempt for item in self._proposals.values() if item.attempt.kind == "step")
-        is_allowed = allows_narrow_sum(self._context.ledger.get_latest("step"))
-        if not is_allowed or not all(step.sum_bit_count for step in steps):
-            refuse_attempt(attempt, "it has a narrow sum after a step with full words")
 
     def _begin_attempt(self, begin: messages.Begin) -> None:
         attempt_id = begin.attempt_id

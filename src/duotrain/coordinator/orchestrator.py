@@ -27,7 +27,6 @@ from duotrain.coordinator.step_timing import StepTimingLog
 from duotrain.errors import DuotrainError, RangeError
 from duotrain.protocol import messages
 from duotrain.protocol.failures import (
-    SUM_OVERFLOW_REASON,
     ProtocolViolation,
     RunHalted,
     create_plan_refusal,
@@ -310,20 +309,11 @@ class Orchestrator:
         """A silo's own text is used only together with its name."""
         if failure.kind is FailureKind.PLAN_REFUSAL:
             self._pipeline.handle_failure(create_plan_refusal(failure.attempt_id))
-        elif failure.kind is FailureKind.SUM_OVERFLOW:
-            self._handle_sum_overflow(link, failure.attempt_id)
         else:
             reason = f"{failure.reason} (replica {link.hello.replica_index} of {link.name})"
             self._pipeline.handle_failure(
                 messages.Failure(failure.attempt_id, reason, failure.kind), link
             )
-
-    def _handle_sum_overflow(self, link: SiloLink, attempt_id: bytes) -> None:
-        reason = f"{link.name} reports that {SUM_OVERFLOW_REASON}; the run continues with 64 bits"
-        if not self._proposals.has_sum_overflow:
-            self._context.monitor.record_event("warning", reason=reason)
-        self._proposals.has_sum_overflow = True
-        self._pipeline.handle_failure(messages.Failure(attempt_id, reason))
 
     def _handle_disconnection(self, link: SiloLink) -> None:
         self._membership.remove_link(link)

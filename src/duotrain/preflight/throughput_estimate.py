@@ -15,9 +15,7 @@ from duotrain.preflight.measurements import PartyMeasurement
 from duotrain.ring.types import WORD_BYTES
 from duotrain.training.model import SplitModel
 from duotrain.training.passes import get_row_pass
-from duotrain.training.placement.topology import is_remote
 from duotrain.training.step_cost import count_term_bytes, measure_parameter_cost, measure_row_cost
-from duotrain.training.sum_encoding import choose_sum_bit_count, get_released_encoding
 
 OVERHEAD_FACTOR = 1.25
 """A measured step on separate machines, relative to its links' time: computation and jitter."""
@@ -46,11 +44,8 @@ class StepPredictor:
         shares = _estimate_row_shares(consortium, measurements, total_row_count)
         batch_size = model.job.training.batch_size
         self._row_counts = {name: batch_size * share for name, share in shares.items()}
-        bit_count = choose_sum_bit_count(model, "step", len(consortium.silos))
-        encoding = get_released_encoding(model, bit_count if is_remote(consortium) else 0)
-        self._sum_bytes = WORD_BYTES * encoding.count_packed_words(model.silo_sum_size)
-        saved_bytes = WORD_BYTES * model.silo_sum_size - self._sum_bytes
-        self._term_bytes = count_term_bytes(model) - saved_bytes
+        self._sum_bytes = WORD_BYTES * model.silo_sum_size
+        self._term_bytes = count_term_bytes(model)
         self._host_counts = {
             server.name: len({worker.host for worker in server.workers})
             for server in consortium.servers

@@ -28,7 +28,6 @@ from duotrain.training.placement.topology import (
 )
 from duotrain.training.programs import list_parameter_tasks
 from duotrain.training.schedule import ChainHead
-from duotrain.training.sum_encoding import choose_sum_bit_count
 
 _ID_CONTEXT = "duotrain attempt ID"
 
@@ -84,9 +83,6 @@ class AttemptRules:
             refuse_attempt(attempt, "it sets has_narrow_upload, which its kind or the job excludes")
         if attempt.has_direct_reveals and not self._model.may_reveal_directly(attempt.kind):
             refuse_attempt(attempt, "it has direct reveals, which its kind or the job excludes")
-        narrow_bit_count = choose_sum_bit_count(self._model, attempt.kind, len(layout.table_sizes))
-        if attempt.sum_bit_count not in (0, narrow_bit_count):
-            refuse_attempt(attempt, "it has a sum_bit_count that its kind or the job excludes")
         if attempt.chunk_row_count not in self._chunk_row_counts:
             refuse_attempt(attempt, f"its chunk_row_count is not one of {self._chunk_row_counts}")
         may_be_slow = attempt.participants if may_shorten_chunks(self._model, attempt.kind) else []
@@ -119,11 +115,6 @@ def may_shorten_chunks(model: SplitModel, kind: str) -> bool:
     """Shorter chunks help only a silo that downloads a cut gradient."""
     has_choice = len(list_chunk_row_counts(model.job)) > 1
     return kind == "step" and model.trains_silo_weights and has_choice
-
-
-def allows_narrow_sum(newest_step: Record | None) -> bool:
-    """Once a step record has full words, all later ones do. So the chain remembers an overflow."""
-    return newest_step is None or newest_step.sum_bit_count > 0
 
 
 def admit_attempt(

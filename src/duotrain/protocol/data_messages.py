@@ -186,8 +186,6 @@ class ReleasedPart(BaseMessage, frozen=True):
     those words itself, and so does not wait for a round trip.
 
     With is_validation, it goes only to the participants, which derive their sub-bins from it.
-
-    sum_bit_count is the attempt's. The payload is packed accordingly, except for a coordinator.
     """
 
     attempt_id: bytes
@@ -195,7 +193,6 @@ class ReleasedPart(BaseMessage, frozen=True):
     part_index: Index
     lacks_own_term: bool = False
     is_validation: bool = False
-    sum_bit_count: int = 0
 
 
 class SumLimit(BaseMessage, frozen=True):

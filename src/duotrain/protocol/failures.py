@@ -10,7 +10,6 @@ from duotrain.system.exit_status import is_transient_error
 from duotrain.system.internal_errors import log_internal_error
 
 PLAN_REFUSAL_REASON = "the step's earlier attempts rule out this deferred plan"
-SUM_OVERFLOW_REASON = "a term exceeds its share of the narrow sum"
 
 
 class RunHalted(HaltError):
@@ -29,10 +28,6 @@ class ProtocolViolation(RunHalted):
 
 def create_plan_refusal(attempt_id: bytes) -> Failure:
     return Failure(attempt_id, PLAN_REFUSAL_REASON, FailureKind.PLAN_REFUSAL)
-
-
-def create_sum_overflow(attempt_id: bytes) -> Failure:
-    return Failure(attempt_id, SUM_OVERFLOW_REASON, FailureKind.SUM_OVERFLOW)
 
 
 def _create_error_failure(attempt_id: bytes, kind: FailureKind, description: str) -> Failure:

@@ -58,7 +58,7 @@ class Attempt(msgspec.Struct, frozen=True):
     is_step_cached is whether cache_id names a step, whose intermediate values the update reuses.
     chunk_row_count is the most rows of one row task. slow_silos get shorter ones. With
     has_narrow_upload, most bytes of the activations travel with the material. state_origin is
-    that of a continued run, up to step 1. sum_bit_count is the width of a narrow silo sum, or 0.
+    that of a continued run, up to step 1.
     In a top-up, kept_silos compute nothing, and the workers take their terms from base_id.
     With has_direct_reveals, a silo that is not slow gets each result as one share per server.
     """
@@ -80,7 +80,6 @@ class Attempt(msgspec.Struct, frozen=True):
     slow_silos: list[int] = []
     has_narrow_upload: bool = False
     state_origin: StateOrigin | None = None
-    sum_bit_count: int = 0
     base_id: bytes = b""
     kept_silos: list[int] = []
     has_direct_reveals: bool = False
@@ -240,8 +239,6 @@ class FailureKind(enum.IntEnum):
     """A lack of memory or file descriptors. The orchestrator exits if it lasts."""
     PLAN_REFUSAL = 3
     """Not final: an orchestrator that has restarted does not know the step's earlier attempts."""
-    SUM_OVERFLOW = 4
-    """The retry and every later step use 64-bit sums."""
 
 
 class Failure(BaseMessage, frozen=True):

@@ -63,17 +63,8 @@ def can_keep_terms(attempt: Attempt, base: Attempt) -> bool:
 
     def describe_terms(item: Attempt) -> tuple[object, ...]:
         position = item.kind, item.index, item.step, item.parent_attempts[-1:], item.debts
-        layout = item.worker_weights, item.worker_machines, item.sum_bit_count
+        layout = item.worker_weights, item.worker_machines
         return position, layout, [item.row_counts[index] for index in attempt.kept_silos]
 
     is_complete_step = base.kind == "step" and not base.kept_silos
-    return (
-        is_complete_step
-        and describe_terms(attempt) == describe_terms(base)
-        and keeps_range_shares(base, len(attempt.participants))
-    )
-
-
-def keeps_range_shares(base: Attempt, participant_count: int) -> bool:
-    """With more participants, a kept term could exceed its share of a narrow sum's range."""
-    return not base.sum_bit_count or participant_count <= len(base.participants)
+    return is_complete_step and describe_terms(attempt) == describe_terms(base)

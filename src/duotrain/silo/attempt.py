@@ -26,7 +26,7 @@ from duotrain.protocol.attempts import (
     get_chain_head,
     refuse_attempt,
 )
-from duotrain.protocol.failures import create_plan_refusal, create_sum_overflow
+from duotrain.protocol.failures import create_plan_refusal
 from duotrain.protocol.release_policy import (
     RunTerms,
     check_logits,
@@ -53,7 +53,6 @@ from duotrain.silo.executor.messages import Prepare, Start, TaskInput
 from duotrain.silo.follower import SiloFollower
 from duotrain.silo.metrics_encryption import encrypt_metrics
 from duotrain.silo.state_files.plan_writer import PlanWriter
-from duotrain.silo.sums.narrow_terms import NarrowTermCheck
 from duotrain.silo.sums.released_sums import ReleasedSums
 from duotrain.silo.sums.sum_window import SumWindow
 from duotrain.silo.sums.term_sharing import TermSharing
@@ -97,7 +96,6 @@ class SiloContext(NamedTuple):
     metrics_pool: Executor  # Runs no disk I/O, so a blocked fsync cannot delay a validation.
     broadcast: Callable[[messages.BaseMessage], None]
     dealing_timer: DealingTimer | None
-    term_check: NarrowTermCheck
 
 
 class SiloAttempt:
@@ -176,16 +174,9 @@ class SiloAttempt:
                 term = self._get_term(name)
                 if name is Sum.SILO and attempt.kind == "validation":
                     await self._store_own_metrics(term.copy())
-                if name is Sum.SILO and not context.term_check.admit_term(
-                    attempt, context.silo_index, term
-                ):
-                    orchestrator.send(create_sum_overflow(attempt.id))
-                    return
                 payloads = sharing.send_words(name, term)
                 if name is Sum.SILO and attempt.kind == "step":
-                    context.sums.add_own_term(
-                        attempt.id, attempt.step, payloads, attempt.sum_bit_count
-                    )
+                    context.sums.add_own_term(attempt.id, attempt.step, payloads)
             if name is Sum.ROW_CHECKS:  # While the servers backpropagate.
                 state_digest = self._compute_state_digest(context.executors.memory.weights)
         if Sum.SUB_BINS in self._sum_sizes:
@@ -327,9 +318,7 @@ class SiloAttempt:
         while not (masked := context.sums.find_sum(attempt_id)) or not masked.can_unmask(False):
             await context.changes.wait_for_change()
         words = masked.words[: context.model.silo_sum_size]
-        return context.follower.unmasker.unmask_sum(
-            words, masked.get_seeds(), self.attempt.sum_bit_count
-        )
+        return context.follower.unmasker.unmask_payload(words, masked.get_seeds())
 
     def _send_task_input(self, name: DealerInput, words: list[int]) -> None:
         for task_index, executor_index in self._input_tasks[name].items():

@@ -25,7 +25,6 @@ from duotrain.silo.node import SiloNode
 from duotrain.silo.open_attempts import AnnouncedIndexes, OpenAttempts
 from duotrain.silo.session_configs import check_session_configs, get_table_counts
 from duotrain.silo.state_files.plan_writer import PlanWriter
-from duotrain.silo.sums.narrow_terms import NarrowTermCheck
 from duotrain.silo.sums.released_sums import ReleasedSums
 from duotrain.system.concurrency import (
     create_thread_pool,
@@ -34,7 +33,6 @@ from duotrain.system.concurrency import (
 )
 from duotrain.training.placement.plan_history import PlanHistory
 from duotrain.training.placement.topology import is_remote
-from duotrain.training.sum_encoding import choose_sum_bit_count
 
 
 class SiloComputation:
@@ -57,10 +55,7 @@ class SiloComputation:
         self._plans = plans
         self._plan_writer = plan_writer
         self._metrics_pool = create_thread_pool(1, "metrics")
-        self._term_check = NarrowTermCheck(node.model, node.monitor)
-        silo_count = len(node.options.consortium.silos)
-        narrow_bit_count = choose_sum_bit_count(node.model, "step", silo_count)
-        self._sums = ReleasedSums(node.model, node.changes, (), narrow_bit_count)
+        self._sums = ReleasedSums(node.model, node.changes, ())
         self._announced = AnnouncedIndexes()
         self._attempts: OpenAttempts | None = None
 
@@ -143,7 +138,6 @@ class SiloComputation:
             self._metrics_pool,
             node.broadcast,
             timer if is_remote(options.consortium) and not node.model.is_streamed else None,
-            self._term_check,
         )
 
     def _handle_sum(self, server_index: int, message: Any, payload: Words) -> None:

@@ -18,7 +18,6 @@ from duotrain.ring.types import Words
 from duotrain.ring.wire import check_payload_size
 from duotrain.system.concurrency import run_all
 from duotrain.training.model import SILO_TERM_SUMS, Sum, SumPart
-from duotrain.training.sum_encoding import SumEncoding, get_term_encoding
 from duotrain.worker.links import send_to_silo
 from duotrain.worker.state_cache import ShardValues
 from duotrain.worker.task_plan import WorkerTaskPlan
@@ -141,30 +140,21 @@ class Sums:
             if not part.part_index:
                 task_plan.links.coordinator.send(data_messages.SeedsReceived(attempt.id))
             return
-        header, packed = self._encode_part(part, masked, lacks_own_term=False)
+        header = self._create_header(part, lacks_own_term=False)
         is_summary = self._has_sub_bins and part.span.start < self._sizes[Sum.SILO]
         if is_summary or (attempt.kind == "step" and Sum.SILO in self._sizes):
             collectors = task_plan.list_collectors(part.owner_index)
-            task_plan.links.send_to_siblings(collectors, header, packed)
+            task_plan.links.send_to_siblings(collectors, header, masked)
             task_plan.links.send_to_silos(
-                header, packed, skipped=self._last_silos.get(part.part_index)
+                header, masked, skipped=self._last_silos.get(part.part_index)
             )
         task_plan.links.coordinator.send(header, masked)
 
-    def _get_term_encoding(self, part: SumPart) -> SumEncoding:
+    def _create_header(self, part: SumPart, lacks_own_term: bool) -> data_messages.ReleasedPart:
         attempt = self._task_plan.attempt
-        return get_term_encoding(self._task_plan.model, attempt.kind, attempt.sum_bit_count, part)
-
-    def _encode_part(
-        self, part: SumPart, masked: Words, lacks_own_term: bool
-    ) -> tuple[data_messages.ReleasedPart, Words]:
-        """Clear the bits of masked that are above its ring, and return the silos' message."""
-        attempt, encoding = self._task_plan.attempt, self._get_term_encoding(part)
-        flags = lacks_own_term, self._has_sub_bins
-        header = data_messages.ReleasedPart(
-            attempt.id, attempt.step, part.part_index, *flags, attempt.sum_bit_count
+        return data_messages.ReleasedPart(
+            attempt.id, attempt.step, part.part_index, lacks_own_term, self._has_sub_bins
         )
-        return header, encoding.pack(encoding.clear_high_bits(masked))
 
     async def _get_mask(self, part: SumPart) -> Words:
         """Return this server's mask on a part. The primary adds the secondary's masked share."""
@@ -189,7 +179,7 @@ class Sums:
             masked = total + await self._get_mask(part)
             if connection := task_plan.links.find_participant(min(silo_indexes), attempt.id):
                 self._last_silos[part.part_index] = connection
-                send_to_silo(connection, *self._encode_part(part, masked, lacks_own_term=True))
+                send_to_silo(connection, self._create_header(part, lacks_own_term=True), masked)
 
     async def _receive_seeds(self) -> None:
         """A silo sends its seed once it is connected, so it then gets all that is sent to it."""
@@ -238,7 +228,7 @@ class Sums:
             total += task_plan.model.take_part(part, self._task_totals[part.name])
         if not is_owner:
             header = data_messages.PartialSum(attempt.id, part.name, part.part_index)
-            packed = self._get_term_encoding(part).pack(total)
+            packed = ring.pack(total)
             task_plan.links.siblings[task_plan.owner_workers[part.owner_index]].send(header, packed)
             return
         siblings = task_plan.list_summing_workers(part) - {task_plan.worker_index}
@@ -263,13 +253,14 @@ class Sums:
         self, key: str, part: SumPart, senders: set[int], total: Words, remaining_count: int = 0
     ) -> None:
         """Remove each sender from senders, until at most remaining_count are left."""
-        encoding, mailbox_key = self._get_term_encoding(part), (key, part.name, part.part_index)
+        ring = self._task_plan.model.get_ring(self._task_plan.attempt.kind, part.name)
+        mailbox_key = key, part.name, part.part_index
         while len(senders) > remaining_count:
             for sender, words in await self._task_plan.mailbox.get_all(mailbox_key):
                 senders.remove(sender)
                 if self._archive is not None and key == "term":
                     self._archive.add_entry(mailbox_key, sender, words)
-                total += encoding.unpack(words, total.size)
+                total += ring.unpack(words, total.shape)
                 if (
                     key == "term"
                     and part.name is Sum.SILO

@@ -275,15 +275,6 @@ def add_rollback(**rewind_fields):
     return corrupt_entries
 
 
-def log_overflows(node):
-    def corrupt_entries(entries, log):
-        event = {"event": "warning", "reason": "the run continues with 64 bits"}
-        events = [event | {"time": log[-1][4] + seconds} for seconds in (500, 501)]
-        entries.append(create_entry("events", 0, node=node, items=events))
-
-    return corrupt_entries
-
-
 def grow_helper_memory(entries, log):
     for step in range(1000, 4001, 500):
         fields = {"committed_step": step, "resident_bytes": step * 10**5}
@@ -296,9 +287,6 @@ CORRUPTIONS = [
     (recovery_checks.check_rewinds, add_rollback(step=4), "the backups have 5"),
     (recovery_checks.check_rewinds, add_rollback(disk_step=6), "before the rewind"),
     (recovery_checks.check_rewinds, add_rollback(hash="0"), "lacks the approved"),
-    (recovery_checks.check_narrow_sums, log_overflows("bank-00"), "more than once"),
-    (recovery_checks.check_narrow_sums, log_overflows("bank-01"), "without an outlier"),
-    (recovery_checks.check_narrow_sums, set_record_field(1, 4, 0), "step 2 of helper is narrow"),
     (checks.check_memory_growth, grow_helper_memory, "helper grew"),
     (consent_checks.check_consent, update_last("model", None, step=7), "model of step 7"),
     (consent_checks.check_consent, update_last("model", None, time=0), "before step 200"),
@@ -507,7 +495,11 @@ FILE_CASES = {
     "key-text": ("output.log", STORAGE_KEY.hex().encode(), "storage key"),
     "masked": ("payloads/a", RANDOM_BYTES, None),
     "unsynced": ("payloads/a", RANDOM_BYTES + bytes(9000), None),
-    "narrow-sum": ("payloads/a", (np.frombuffer(RANDOM_BYTES, np.uint64) >> 16).tobytes(), None),
+    "48-bits": (
+        "payloads/a",
+        (np.frombuffer(RANDOM_BYTES, np.uint64) >> 16).tobytes(),
+        "uniform",
+    ),
     "unmasked-narrow-sum": (
         "payloads/a",
         ((ACTIVATIONS * 2**36).astype(np.int64) % 2**48).tobytes(),

@@ -17,10 +17,7 @@ import numpy as np
 
 from cluster.privacy.hooks import LENGTH_BYTES, SETTINGS_VARIABLE, Event, Settings
 from duotrain.commit.record import SERVER_NAMES
-from duotrain.config.job_file import load_job
 from duotrain.ring.types import Words
-from duotrain.training.model import SplitModel
-from duotrain.training.sum_encoding import SumEncoding, get_released_encoding
 from support.cluster_harness import Workspace
 
 PACKAGE_DIRECTORY = Path(__file__).parent
@@ -65,18 +62,6 @@ def iterate_values(value: Any) -> Iterator[Any]:
             yield from iterate_values(item)
 
 
-def widen_words(words: Words, encoding: SumEncoding) -> Words:
-    """Move each narrow word's bits to the top, and repeat its lowest bits below them.
-
-    Each byte of the result is uniform if the word is, and small or close words stay small or close.
-    The words after encoding.narrow_count are unchanged, so they must be uniform in all 64 bits.
-    """
-    narrow, full = np.split(words, [encoding.narrow_count])
-    shift = 64 - encoding.ring.bit_count
-    assert not (narrow >> encoding.ring.bit_count).any(), "a narrow word has bits above its ring"
-    return np.concatenate([narrow << shift | narrow & (2**shift - 1), full])
-
-
 @dataclass(frozen=True)
 class Message:
     """A message that a node received. A silo's are recorded only on request."""
@@ -91,12 +76,6 @@ class Message:
     @functools.cached_property
     def header_values(self) -> list[Any]:
         return list(iterate_values(msgspec.msgpack.decode(self.encoded_header)))
-
-    @property
-    def sum_bit_count(self) -> int:
-        """The width of a narrow sum of which this message is a part, or 0."""
-        is_part = self.type_name == "ReleasedPart"
-        return self.header_values[0].get("sum_bit_count", 0) if is_part else 0
 
     @property
     def has_foreign_words(self) -> bool:
@@ -147,42 +126,9 @@ class Capture:
         return groups
 
     def get_staged_payloads(self, server_name: str) -> list[Words]:
-        """Return the payloads that the server has computed for its disk, with wide words.
-
-        A narrow sum starts with the same word as its first part.
-        """
-        parts = [message for message in self.messages[server_name] if message.sum_bit_count]
-        bit_counts = {part.payload[:1].tobytes(): part.sum_bit_count for part in parts}
-        contents = [event.fields[0] for event in self.find_events("stage", server_name)]
-        encodings = [self._get_encoding(bit_counts.get(content[:8], 0)) for content in contents]
-        payloads = [np.frombuffer(content, np.int64) for content in contents]
-        return list(map(widen_words, payloads, encodings))
-
-    def get_wide_payload(self, message: Message) -> Words:
-        """Return the words of a message from another party, with wide words."""
-        if not message.sum_bit_count:
-            return message.payload
-        part_index = message.header_values[0]["part_index"]
-        start = sum(self._part_sizes[index] for index in range(part_index))
-        ring, narrow_count = self._get_encoding(message.sum_bit_count)
-        return widen_words(message.payload, SumEncoding(ring, max(0, narrow_count - start)))
-
-    @functools.cached_property
-    def _part_sizes(self) -> dict[int, int]:
-        """The word count of each part of a narrow sum, from the messages between the servers."""
-        return {
-            message.header_values[0]["part_index"]: message.payload.size
-            for name in SERVER_NAMES
-            for message in self.messages[name]
-            if message.has_foreign_words and message.sum_bit_count
-        }
-
-    def _get_encoding(self, sum_bit_count: int) -> SumEncoding:
-        return get_released_encoding(self._model, sum_bit_count) if sum_bit_count else SumEncoding()
-
-    @functools.cached_property
-    def _model(self) -> SplitModel:
-        return SplitModel(load_job(self.workspace.job_path))
+        """Return the payloads that the server has computed for its disk."""
+        events = self.find_events("stage", server_name)
+        return [np.frombuffer(event.fields[0], np.int64) for event in events]
 
     def read_files(self, server_name: str) -> list[tuple[str, bytes]]:
         """Return the path and content of the server's files, past ones and stderr included."""

@@ -51,7 +51,7 @@ def find_nonuniform_words(capture: Capture, server_name: str) -> list[str]:
         for message in messages:
             sender_name = f"{message.type_name} from {message.sender}"
             for name in "received words", sender_name, f"{kind} attempts at step {min(step, 2)}":
-                groups[name].append(capture.get_wide_payload(message))
+                groups[name].append(message.payload)
     groups["stored words"] = capture.get_staged_payloads(server_name)
     findings = [(name, text) for name, arrays in groups.items() for text in find_bias(arrays)]
     # A stored payload is a received one plus the server's share, which may be zero.
@@ -65,7 +65,7 @@ def find_first_step_correlations(
 ) -> list[str]:
     """The weights of step 1 are public, so they hide nothing that they multiply."""
     payloads = [
-        capture.get_wide_payload(message)
+        message.payload
         for attempt_id, messages in capture.group_by_attempt(server_name).items()
         if capture.attempts.get(attempt_id) == ("step", 1)
         for message in messages
@@ -128,4 +128,4 @@ def _identify_payloads(capture: Capture, messages: list[Message]) -> Iterator[tu
         fields = [v for v in message.header_values if not isinstance(v, bytes | dict | list)]
         key = message.sender, message.payload.size, *fields
         counts[key] += 1
-        yield (*key, counts[key]), capture.get_wide_payload(message)
+        yield (*key, counts[key]), message.payload

@@ -80,7 +80,7 @@ def test_standbys_child_executors_and_the_verification_run_match_the_reference(t
     assert {item.state for item in api.verify_distributed(*paths)} == {"passed"}
 
 
-def test_narrow_sums_leave_the_sketch_and_the_clip_factor_intact(tmp_path):
+def test_sketch_and_clip_factor_between_separate_hosts(tmp_path):
     job = {"data": DATA, "training": TRAINING | {"steps": 4, "max_grad_norm": 0.1}}
     workspace = create_workspace(tmp_path, job=job | {"model": DIVIDED_LAYERS})
     result = workspace.run_cluster(worker_count=2, has_separate_hosts=True)

@@ -53,7 +53,6 @@ def test_invalid_top_up_is_refused(fields):
         {"debts": [1, -1, *[0] * 8]},
         {"row_counts": [*[10] * 8, 9, 11]},
         {"worker_weights": [[1], [4]]},
-        {"sum_bit_count": 48},
         {"kept_silos": [3]},
     ],
     ids=str,
@@ -61,12 +60,6 @@ def test_invalid_top_up_is_refused(fields):
 def test_worker_keeps_no_term_of_a_base_that_differs(fields):
     assert can_keep_terms(TOP_UP, BASE)
     assert not can_keep_terms(TOP_UP, replace(BASE, **fields))
-
-
-def test_top_up_with_a_narrow_sum_has_no_more_participants_than_its_base():
-    base = replace(BASE, participants=list(range(8)))
-    assert can_keep_terms(TOP_UP, base)
-    assert not can_keep_terms(replace(TOP_UP, sum_bit_count=48), replace(base, sum_bit_count=48))
 
 
 def list_storing_silos(layout, counts):

@@ -27,7 +27,7 @@ def test_event_loop_runs_between_the_parts_of_a_checkpoint(tmp_path):
         send_bulk=lambda _, words, priority: payloads.append(words),
         wait_for_capacity=wait_for_capacity,
     )
-    attempt = SimpleNamespace(id=b"", kind="checkpoint", index=1, sum_bit_count=0)
+    attempt = SimpleNamespace(id=b"", kind="checkpoint", index=1)
     sharing = TermSharing(model, attempt, seed, [[connection] * 2])
 
     async def list_sent_counts():

@@ -9,7 +9,7 @@ from duotrain.coordinator.planning.membership import Membership
 from duotrain.coordinator.planning.planner import Plan
 from duotrain.coordinator.planning.stream_planner import StreamPlanner
 from duotrain.protocol import messages
-from duotrain.protocol.attempts import allows_narrow_sum, may_shorten_chunks
+from duotrain.protocol.attempts import may_shorten_chunks
 from duotrain.runtime.options import NodeOptions
 from duotrain.training.continued_runs.sealed_state import get_attempt_origin
 from duotrain.training.placement.topology import (
@@ -22,7 +22,6 @@ from duotrain.training.placement.topology import (
 from duotrain.training.programs import list_parameter_tasks
 from duotrain.training.schedule import Kind
 from duotrain.training.step_cost import count_term_bytes
-from duotrain.training.sum_encoding import choose_sum_bit_count
 
 
 class ProposalBuilder:
@@ -36,7 +35,6 @@ class ProposalBuilder:
     ) -> None:
         model, consortium = context.model, options.consortium
         self.helper_weights = [MAX_WORKER_WEIGHT] * model.worker_count
-        self.has_sum_overflow = False
         self._context = context
         self._silo_loads = silo_loads
         self._membership = membership
@@ -82,7 +80,6 @@ class ProposalBuilder:
             state_origin=get_attempt_origin(
                 plan.links[0].hello.state_origin, position.step + (kind == "step")
             ),
-            sum_bit_count=self._choose_sum_bit_count(kind),
             base_id=base.attempt.id if base else b"",
             kept_silos=kept_silos,
             has_direct_reveals=self._chooses_direct_reveals(kind),
@@ -90,14 +87,6 @@ class ProposalBuilder:
 
     def _chooses_direct_reveals(self, kind: Kind) -> bool:
         return self._prefers_direct_reveals and self._context.model.may_reveal_directly(kind)
-
-    def _choose_sum_bit_count(self, kind: Kind) -> int:
-        """On one host, packing would cost more than the bytes that it saves."""
-        if not self._is_remote or self.has_sum_overflow:
-            return 0
-        model, silo_count = self._context.model, len(self._context.silos.names)
-        is_allowed = allows_narrow_sum(self._context.ledger.get_latest("step"))
-        return choose_sum_bit_count(model, kind, silo_count) if is_allowed else 0
 
     def _choose_dealers(self, kind: Kind, row_counts: dict[int, int]) -> list[int]:
         if self._stream is not None:

@@ -5,7 +5,6 @@ from typing import NamedTuple
 from duotrain.coordinator.planning.planner import Plan
 from duotrain.coordinator.silos.record_stream import SiloLink
 from duotrain.protocol.messages import Attempt
-from duotrain.protocol.top_ups import keeps_range_shares
 from duotrain.training.placement.plan_history import has_witness_quorum, list_witnesses
 from duotrain.training.placement.run_layout import RunLayout
 
@@ -44,5 +43,4 @@ class TopUpBase(NamedTuple):
             kept_silos.discard(index)
         is_useful = 2 * len(kept_silos) >= len(participants)
         has_quorum = has_witness_quorum(layout, participants - kept_silos)
-        is_valid = has_quorum and keeps_range_shares(self.attempt, len(participants))
-        return sorted(kept_silos) if is_useful and is_valid else []
+        return sorted(kept_silos) if is_useful and has_quorum else []

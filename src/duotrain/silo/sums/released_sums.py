@@ -12,8 +12,7 @@ from duotrain.ring.prg import Seed
 from duotrain.ring.types import Words
 from duotrain.silo.sums.sum_window import SumWindow
 from duotrain.system.concurrency import Notifier
-from duotrain.training.model import SplitModel, Sum, SumPart
-from duotrain.training.sum_encoding import get_released_encoding
+from duotrain.training.model import SplitModel, Sum
 
 MAX_SUM_COUNT = 8
 
@@ -23,8 +22,6 @@ class MaskedSum:
 
     def __init__(self, model: SplitModel, step: int) -> None:
         self.step = step
-        self.sum_bit_count: int | None = None
-        """That of the first part or own term. A ReleaseSeed has none."""
         self.missing_parts = dict(enumerate(model.list_released_parts("step")))
         self.words = np.empty(sum(part.size for part in self.missing_parts.values()), np.int64)
         self._model = model
@@ -40,19 +37,17 @@ class MaskedSum:
             window.record_arrival(index)
 
     def add_part(self, message: ReleasedPart, words: Words) -> None:
-        self._set_sum_bit_count(message.sum_bit_count)
         if self._window is not None:
             self._window.record_arrival(message.part_index)
         if message.lacks_own_term:
             self._incomplete_parts[message.part_index] = words
             self._complete_parts()
         elif part := self.missing_parts.pop(message.part_index, None):
-            self._store_part(part, [words])
+            self.words[part.span] = words
             self._own_words.pop(message.part_index, None)
 
-    def add_own_term(self, payloads: Sequence[Words], sum_bit_count: int) -> None:
+    def add_own_term(self, payloads: Sequence[Words]) -> None:
         """payloads holds this silo's Contribution to each part."""
-        self._set_sum_bit_count(sum_bit_count)
         self._own_words = dict(enumerate(payloads))
         self._complete_parts()
 
@@ -60,21 +55,7 @@ class MaskedSum:
         for index in self._incomplete_parts.keys() & self._own_words.keys():
             terms = self._incomplete_parts.pop(index), self._own_words.pop(index)
             if part := self.missing_parts.pop(index, None):
-                self._store_part(part, terms)
-
-    def _set_sum_bit_count(self, sum_bit_count: int) -> None:
-        if self.sum_bit_count not in (None, sum_bit_count):
-            raise ProtocolViolation("the parts of a sum differ in their sum_bit_count")
-        self.sum_bit_count = sum_bit_count
-
-    def _store_part(self, part: SumPart, payloads: Sequence[Words]) -> None:
-        """Store the sum of the packed payloads as the record has it."""
-        encoding = get_released_encoding(self._model, self.sum_bit_count or 0).select_part(part)
-        words = self.words[part.span]
-        words[:] = encoding.unpack(payloads[0], part.size)
-        for payload in payloads[1:]:
-            words += encoding.unpack(payload, part.size)
-        encoding.clear_high_bits(words)
+                np.add(*terms, out=self.words[part.span])
 
     def add_seed(self, server_index: int, key: bytes) -> None:
         self._seeds.setdefault(server_index, Seed(key))
@@ -95,22 +76,16 @@ class ReleasedSums:
 
     The sums of open_attempt_ids do not count toward MAX_SUM_COUNT. The dealer of the clip factor
     needs its sum before the commit, and a slow connection can deliver many older sums meanwhile.
-    narrow_bit_count is the only sum_bit_count besides 0 that a part may have.
     """
 
     def __init__(
-        self,
-        model: SplitModel,
-        changes: Notifier,
-        open_attempt_ids: Container[bytes],
-        narrow_bit_count: int = 0,
+        self, model: SplitModel, changes: Notifier, open_attempt_ids: Container[bytes]
     ) -> None:
         self.newest_step = -1
         """The step of the last message, or of the last attempt in which this silo had rows."""
         self.abandoned_step = -1
         """No sum up to this step is awaited."""
         self._model = model
-        self._narrow_bit_count = narrow_bit_count
         self._changes = changes
         self.open_attempt_ids = open_attempt_ids
         self._sums: dict[bytes, MaskedSum] = {}
@@ -131,20 +106,16 @@ class ReleasedSums:
             self._changes.notify()
 
     def _is_valid(self, server_index: int, message: ReleasedPart, payload: Words) -> bool:
-        model, bit_count = self._model, message.sum_bit_count
-        parts = model.list_released_parts("step")[message.part_index :]
-        if not parts or bit_count not in (0, self._narrow_bit_count):
-            return False
-        encoding = get_released_encoding(model, bit_count).select_part(parts[0])
-        size = encoding.count_packed_words(parts[0].size)
-        return (server_index, payload.size) == (parts[0].primary_index, size)
+        parts = self._model.list_released_parts("step")[message.part_index :]
+        return bool(parts) and (server_index, payload.size) == (
+            parts[0].primary_index,
+            parts[0].size,
+        )
 
-    def add_own_term(
-        self, attempt_id: bytes, step: int, payloads: Sequence[Words], sum_bit_count: int = 0
-    ) -> None:
+    def add_own_term(self, attempt_id: bytes, step: int, payloads: Sequence[Words]) -> None:
         """A sum that lacked this term until now needs no worker that was lost earlier."""
         self.abandoned_step = min(self.abandoned_step, step - 1)
-        self._open_sum(attempt_id, step).add_own_term(payloads, sum_bit_count)
+        self._open_sum(attempt_id, step).add_own_term(payloads)
         self._changes.notify()
 
     def attach_window(self, attempt_id: bytes, step: int, window: SumWindow) -> None:

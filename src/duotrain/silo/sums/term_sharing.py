@@ -3,8 +3,6 @@
 import asyncio
 from collections.abc import Sequence
 
-import numpy as np
-
 from duotrain.net.connection import Connection
 from duotrain.net.uplink.access_link import LinkRates
 from duotrain.protocol.data_messages import Contribution, TermSeed
@@ -14,7 +12,6 @@ from duotrain.protocol.sharing import draw_term_pad
 from duotrain.ring.prg import Seed
 from duotrain.ring.types import WORD_BYTES, Words
 from duotrain.training.model import SplitModel, Sum, SumPart
-from duotrain.training.sum_encoding import get_term_encoding
 
 
 class TermSharing:
@@ -48,9 +45,8 @@ class TermSharing:
 
     def count_bytes(self, part: SumPart) -> int:
         """Return the packed size of a part of the term, and of that part of the sum."""
-        attempt = self._attempt
-        encoding = get_term_encoding(self._model, attempt.kind, attempt.sum_bit_count, part)
-        return WORD_BYTES * encoding.count_packed_words(part.size)
+        ring = self._model.get_ring(self._attempt.kind, part.name)
+        return WORD_BYTES * ring.count_packed_words((part.size,))
 
     def send_words(self, name: Sum, term: Words) -> list[Words]:
         """Return the payload of each part's message."""
@@ -69,8 +65,7 @@ class TermSharing:
         words = model.take_part(part, term)
         if model.job.mode == "secure":
             pad = draw_term_pad(self._seeds[1 - part.primary_index], part)
-            encoding = get_term_encoding(model, attempt.kind, attempt.sum_bit_count, part)
-            words = encoding.pack(np.subtract(words, pad, out=pad))
+            words = model.get_ring(attempt.kind, part.name).pack_difference(words, pad)
         else:
             words = words.copy()  # The next attempt overwrites the term.
         message = Contribution(attempt.id, part.name, part.part_index)

@@ -14,9 +14,9 @@ from duotrain.protocol.sharing import draw_released_mask
 from duotrain.ring.lazy_words import LazyWords
 from duotrain.ring.prg import Seed
 from duotrain.ring.types import Words
+from duotrain.ring.wire import Ring
 from duotrain.silo.sums.released_sums import MaskedSum
 from duotrain.training.model import SplitModel
-from duotrain.training.sum_encoding import get_released_encoding
 
 
 class _EarlySum(NamedTuple):
@@ -26,12 +26,11 @@ class _EarlySum(NamedTuple):
     seeds: list[Seed]
     masked: Words
     released: Words
-    sum_bit_count: int = 0
 
     def check_record(self, record: Record, masked: Words, seeds: list[Seed]) -> None:
         """Compare only masked words and seeds, so that the outcome depends on no secret."""
         has_same_words = self.masked is masked or np.array_equal(self.masked, masked)
-        has_same_words &= self.sum_bit_count == record.sum_bit_count
+        has_same_words &= not record.sum_bit_count
         if not has_same_words or self.seeds != seeds[: len(self.seeds)]:
             raise ProtocolViolation(f"the workers' sum does not match record {record.index}")
 
@@ -45,9 +44,9 @@ class PayloadUnmasker:
     def unmask_early_sum(self, attempt_id: bytes, masked: MaskedSum) -> Words:
         """Return an uncommitted step's sum, and keep it for comparison with the record."""
         if self._prepared is None or self._prepared.attempt_id != attempt_id:
-            seeds, bit_count = masked.get_seeds(), masked.sum_bit_count or 0
-            released = self.unmask_sum(masked.words, seeds, bit_count)
-            self._prepared = _EarlySum(attempt_id, seeds, masked.words, released, bit_count)
+            seeds = masked.get_seeds()
+            released = self.unmask_payload(masked.words, seeds)
+            self._prepared = _EarlySum(attempt_id, seeds, masked.words, released)
         return self._prepared.released
 
     def unmask_summary(self, attempt_id: bytes, masked: Words, seeds: list[Seed]) -> Words:
@@ -58,10 +57,6 @@ class PayloadUnmasker:
         summary = self.unmask_payload(masked, seeds)
         self._early_summary = _EarlySum(attempt_id, seeds, masked, summary)
         return summary
-
-    def unmask_sum(self, masked: Words, seeds: Sequence[Seed], sum_bit_count: int) -> Words:
-        encoding = get_released_encoding(self._model, sum_bit_count)
-        return encoding.extend_sign(self.unmask_payload(masked, seeds))
 
     def unmask_payload(self, masked: Words, seeds: Sequence[Seed], start_index: int = 0) -> Words:
         mask = draw_released_mask(self._model.job, seeds, len(masked), start_index)
@@ -76,7 +71,10 @@ class PayloadUnmasker:
         if (summary := self._early_summary) and summary.attempt_id == record.attempt:
             summary.check_record(record, masked[: summary.masked.size], seeds)  # Numerators follow.
         if prepared is None or prepared.attempt_id != record.attempt:
-            return self.unmask_sum(masked, seeds, record.sum_bit_count)
+            released = self.unmask_payload(masked, seeds)
+            if record.sum_bit_count:  # Only release 0.3.0 wrote such records.
+                Ring(record.sum_bit_count).extend_sign(released[: self._model.silo.dense_size])
+            return released
         prepared.check_record(record, masked, seeds)
         return prepared.released
 
