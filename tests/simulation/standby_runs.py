@@ -60,6 +60,10 @@ class StandbyRun(scripted.ScriptedRun):
     def get_active_names(self):
         return sorted(n.name for n, failover in self._list_failovers() if failover._terms.is_active)
 
+    def get_asking_names(self):
+        roles = {node.name: failover._roles.role for node, failover in self._list_failovers()}
+        return {name for name, role in roles.items() if role.candidate_record_count is not None}
+
     def has_replica_link(self, name):
         return dict(self._list_failovers())[self.nodes[name]]._link is not None
 

@@ -1,9 +1,8 @@
 """A coordinator loses its disk after asking for votes, and its next process receives them."""
 
-from unittest import mock
-
 import pytest
 
+from duotrain.coordinator.standby.failover import STALE_DETAIL
 from simulation.disk_image import DiskImage
 from simulation.scenario import SERVER_NAMES
 from simulation.standby_runs import start_run
@@ -20,8 +19,12 @@ def replace_disks_during_elections(run, names, disk):
     run.lose_node("helper/worker-0", "pause")
     run.expect_stall(0.5)
     world, heal_links = run.world, run.cut_links([f"{name}.1" for name in names], run.nodes)
+    delayed_names = {f"{name}.1" for name in names}
     for name in names:
         run.cut_link(name, f"{name}.1", is_reset=True)
+    for _ in names:
+        run.wait_until(lambda: run.get_asking_names() - delayed_names)
+        delayed_names.add(name := min(run.get_asking_names() - delayed_names))
         for silo in world.silos:  # The banks vote, and the result is delayed.
             world.network.blocked_until[silo, run.nodes[name]] = world.scheduler.now + 0.4
     run.run_for(0.3)
@@ -45,23 +48,13 @@ def test_elected_coordinator_copies_the_other_servers_records(name, disk):
 
 
 @each_disk
-def test_elected_coordinators_of_both_servers_halt_until_the_standbys_supply_the_records(disk):
+def test_elected_coordinators_of_both_servers_wait_for_the_standbys_that_have_the_records(disk):
+    """The checker fails at any exit, such as one that advises a rewind."""
     with start_run(step_count=20) as run:
-        heal_links, errors = replace_disks_during_elections(run, SERVER_NAMES, disk), {}
-
-        def record_exit(node, error):
-            errors[node.name] = str(error)
-            run.stop_node(node.name)
-
-        step = run.step
-        with mock.patch.object(run.world, "_handle_exit", record_exit):
-            run.wait_until(lambda: errors.keys() >= set(SERVER_NAMES))
-            run.expect_stall(10)
-        assert run.step == step
-        assert all("The servers lack record" in errors[name] for name in SERVER_NAMES)
+        heal_links = replace_disks_during_elections(run, SERVER_NAMES, disk)
+        run.expect_stall(10)
+        assert any(run.get_status(name).detail == STALE_DETAIL for name in SERVER_NAMES)
         heal_links()
-        for name in errors:
-            run.restart_node(name)
         run.advance_by(3)
         assert run.get_active_names() == sorted(STANDBY_NAMES)
         run.check_models()

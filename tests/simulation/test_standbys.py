@@ -473,7 +473,7 @@ def test_random_faults_lose_no_step(seed):
     run_random_faults(seed)
 
 
-_TERMS, _VOTER = "coordinator.standby.terms:TermMachine", "silo.election:Voter"
+_TERMS, _VOTER = "coordinator.standby.terms:TermMachine", "silo.vote_rules:VoteMachine"
 _FOLLOWER = "coordinator.standby.log_follower:LogFollower"
 FENCING_MUTANTS = {
     "confirm before the standby has the record": (
@@ -490,17 +490,17 @@ FENCING_MUTANTS = {
         "lacks a record",
     ),
     "a minority elects": (
-        [Edit(f"{_TERMS}._has_majority", "> self._silo_count", "> 0")],
+        [Edit(f"{_TERMS}._is_majority", "> self._silo_count", "> 0")],
         test_split_banks_elect_one_coordinator,
         "are alone",
     ),
     "a bank votes twice in a term": (
-        [Edit(f"{_VOTER}.update_vote", " and vote.replica_index is None", "")],
+        [Edit(f"{_VOTER}.choose_vote", "vote.replica_index is not None", "False")],
         test_bank_remembers_its_vote_after_a_restart,
         "are alone",
     ),
     "a vote is not stored": (
-        [Edit(f"{_VOTER}.update_vote", "self._file.store_value(vote)", "self._file.value = vote")],
+        [Edit("silo.election:Voter.update_vote", "file.store_value,", "setattr, file, 'value',")],
         test_bank_remembers_its_vote_after_a_restart,
         "are alone",
     ),
@@ -510,27 +510,40 @@ FENCING_MUTANTS = {
         "are alone",
     ),
     "a bank ignores its head": (
-        [Edit(f"{_VOTER}._has_every_record", "return self._heads.is_rewinding", "return True")],
+        [Edit(f"{_VOTER}._has_every_record", "record_count < seen.record_count", "False")],
         lambda: test_restored_disks_form_no_stale_pair("old"),
         "without a confirmed record",
     ),
     "a restored bank ignores the other server's chain": (
-        [Edit(f"{_VOTER}._is_confirmed", " and other_count <= record_count + 1", "")],
+        [Edit(f"{_VOTER}._has_every_record", ">= self._min_record_counts[server_index]", ">= 0")],
         test_restored_banks_elect_no_coordinator_that_missed_the_election,
         "are alone",
     ),
     "a standby is a candidate before its admission": (
-        [Edit(f"{_TERMS}.follow_replica", "is_candidate=False", "is_candidate=True")],
+        [
+            Edit(
+                "coordinator.standby.failover:Failover._begin_link",
+                "    set_standby_marker(",
+                "    await self._join_term(); set_standby_marker(",
+            )
+        ],
         test_standby_that_has_not_caught_up_asks_for_no_votes,
         "without a confirmed record",
     ),
     "the shorter chain becomes active": (
-        [Edit("coordinator.standby.terms:outranks_replica", "state.record_count, ", "")],
+        [
+            Edit("coordinator.standby.terms:outranks_replica", "state.chain.record_count, ", ""),
+            Edit(
+                "coordinator.standby.terms:choose_link_action",
+                "    if not is_prefix",
+                "    is_prefix = True\n    if not is_prefix",
+            ),
+        ],
         test_longer_chain_wins_when_a_restored_replica_0_meets_its_standby,
         "without a confirmed record",
     ),
     "a standby discards a final plan": (
-        [Edit(f"{_FOLLOWER}.follow_log", "await self._final_plan.store_plan(message)", "True")],
+        [Edit(f"{_FOLLOWER}.store_plan", "await self._final_plan.store_plan(plan)", "True")],
         lambda: test_takeovers_at_both_servers_keep_the_final_plan(False),
         "two different sums",
     ),

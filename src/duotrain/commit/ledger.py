@@ -173,7 +173,7 @@ class Ledger:
         stage_payload = partial(self._store.payloads.stage_payload, words.reshape(-1), is_abandoned)
         digest = self.writes.submit(self._payload_executor, stage_payload)
         if self.mirror is not None:
-            self.mirror.send_payload(words)
+            self.mirror.send_payload(words, is_abandoned)
         return digest
 
     def create_record(

@@ -16,12 +16,17 @@ PART_BYTES = 2**24
 _thread_state = threading.local()
 
 
+def record_progress() -> None:
+    """Restart the timer of the calling thread's PendingWrites, if it has one."""
+    if (writes := getattr(_thread_state, "writes", None)) is not None:
+        writes.progress_time = time.monotonic()
+
+
 def iterate_byte_spans(byte_count: int) -> Iterator[slice]:
-    """Yield at least one span. Each later one restarts the timer of the thread's PendingWrites."""
+    """Yield at least one span. Each later one counts as progress."""
     yield slice(0, PART_BYTES)
     for start in range(PART_BYTES, byte_count, PART_BYTES):
-        if (writes := getattr(_thread_state, "writes", None)) is not None:
-            writes.progress_time = time.monotonic()
+        record_progress()
         yield slice(start, start + PART_BYTES)
 
 

@@ -136,8 +136,6 @@ class SiloHeadStore:
         self._head = None if slot is None else slot.head
         self.setup_hash = b"" if slot is None else slot.setup_hash
         """The hash of the first record of the head's chain, or empty if unknown."""
-        self.has_accepted_record = False
-        """Until this process has, the directory may be an old backup."""
         self._write_count = 0 if slot is None else slot.write_count
         # Writes never go to the slot that holds the newest durable head.
         self._slot_index = 0 if slot is None else 1 - slot.slot_index
@@ -183,7 +181,7 @@ class SiloHeadStore:
                 f"The servers sent step {record.step} out of order; "
                 "check their state directories with `duotrain audit`."
             )
-        self._previous, self.has_accepted_record = current, True
+        self._previous = current
         if record.kind == "setup":
             self.setup_hash = current.record_hash
         if record.kind in ("setup", "step", "checkpoint"):

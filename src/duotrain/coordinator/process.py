@@ -24,9 +24,7 @@ from duotrain.coordinator.range_checks import RangeChecks
 from duotrain.coordinator.session import PeerSession, limit_reported_step
 from duotrain.coordinator.shutdown import Shutdown
 from duotrain.coordinator.silo_admission import SiloAdmission
-from duotrain.coordinator.standby.failover import Failover
-from duotrain.coordinator.standby.log_follower import ObsoleteChainError
-from duotrain.coordinator.standby.log_sender import RunOutcome
+from duotrain.coordinator.standby.failover import Failover, ObsoleteChainError
 from duotrain.coordinator.standby.role_server import RoleServer, listen_as_coordinator
 from duotrain.coordinator.worker_pool import WorkerPool
 from duotrain.errors import (
@@ -39,7 +37,12 @@ from duotrain.net.endpoint import Endpoint
 from duotrain.net.liveness import SERVER_POLL_SECONDS
 from duotrain.protocol import messages
 from duotrain.protocol.failures import RunHalted
-from duotrain.protocol.standby_messages import CoordinatorRole, RankedPeerHello, RoleHello
+from duotrain.protocol.standby_messages import (
+    CoordinatorRole,
+    RankedPeerHello,
+    RoleHello,
+    RunOutcome,
+)
 from duotrain.runtime.coordinator_finder import CoordinatorFinder
 from duotrain.runtime.disk_space import retry_while_disk_is_full, wait_for_disk_space
 from duotrain.runtime.links import ExclusiveLink, open_endpoint
@@ -170,6 +173,10 @@ class Coordinator:
         return RunOutcome(
             self._node.range_checks.file.find_own_failure(), self._node.shutdown.find_run_end()
         )
+
+    def adopt_outcome(self, outcome: RunOutcome) -> None:
+        if outcome.failed_check is not None:
+            self._node.range_checks.record_failure(*outcome.failed_check)
 
     async def serve_run(self) -> None:
         """Return when the coordinator may exit."""

@@ -10,6 +10,7 @@ from typing import Any, cast
 from duotrain.commit.ledger import Ledger
 from duotrain.commit.record import get_setup_version
 from duotrain.commit.replication.messages import LEDGER_MESSAGE_TYPES, ChainCommit, LedgerMessage
+from duotrain.commit.replication.session import Session
 from duotrain.compatibility.rewound_releases import check_rewound_releases
 from duotrain.config.run_rules import SETUP_VERSION
 from duotrain.coordinator.attempt import ServerContext
@@ -79,7 +80,7 @@ class PeerSession:
         node.peer.set_handler(connection, self._handle_message)
         try:
             ends = replication.wait_for_failure(), connection.wait_closed()
-            await run_first(self._halt, self._run_attempts(), *ends)
+            await run_first(self._halt, self._run_attempts(replication), *ends)
         finally:
             replication.close()
 
@@ -123,12 +124,16 @@ class PeerSession:
         finally:
             router.close_additional_connections()
 
-    async def _run_attempts(self) -> None:
+    async def _run_attempts(self, replication: Session) -> None:
         node = self._node
         node.monitor.set_state("recovering", [node.other_server.name])
         await self._synchronize_chains()
         try:
             node.ledger.check_run_table()
+        except HaltError as error:
+            await replication.probe_peer()
+            raise RunHalted(str(error)) from None
+        try:
             if not (requires_consent(node.model) or node.shutdown.has_ended):
                 directory = node.options.state_directory
                 check_rewound_releases(directory, node.ledger.run, node.ledger.head_hash)

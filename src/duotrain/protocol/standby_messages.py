@@ -8,7 +8,14 @@ from typing import Annotated
 
 import msgspec
 
-from duotrain.protocol.messages import BaseMessage, FailedCheck, Index, PeerHello, RunEnded
+from duotrain.protocol.messages import (
+    BaseMessage,
+    FailedCheck,
+    FinalPlan,
+    Index,
+    PeerHello,
+    RunEnded,
+)
 
 ReplicaIndex = Annotated[int, msgspec.Meta(ge=0, le=1)]
 
@@ -25,11 +32,13 @@ class CoordinatorRole(BaseMessage, frozen=True):
 
     Attributes:
         term_number: The newest term in which it is a candidate, or None if it has no standby.
+        is_active: It accepts clients.
         is_elected: The banks have elected it in that term.
         candidate_record_count: The length of its chain while it asks for votes, or else None.
         is_taking_over: It was elected after losing the other coordinator, and no step has followed.
-        record_count: The length of its chain while it is alone or has a replica link, or else None.
+        record_count: The length of its chain while it is alone or linked, or else None.
         is_alone: Its server's other coordinator cannot become active.
+        setup_hash: That of its chain's first record, or empty.
     """
 
     replica_index: ReplicaIndex = 0
@@ -40,6 +49,7 @@ class CoordinatorRole(BaseMessage, frozen=True):
     is_taking_over: bool = False
     record_count: Index | None = None
     is_alone: bool = False
+    setup_hash: bytes = b""
 
     def get_rank(self) -> tuple[float, bool]:
         """A replaced coordinator that has not noticed ranks below its successor."""
@@ -53,7 +63,10 @@ class RankedPeerHello(PeerHello, frozen=True):
 
 
 class Vote(BaseMessage, frozen=True):
-    """A silo's replica 0 to both coordinators: the newest term that it knows, and its choice."""
+    """A silo's replica 0 to both coordinators: the newest term that it knows, and its choice.
+
+    It is sent on each change, and in answer to each CoordinatorRole.
+    """
 
     term_number: Index = 0
     replica_index: ReplicaIndex | None = None
@@ -63,34 +76,61 @@ class Vote(BaseMessage, frozen=True):
 
 
 class ReplicaHello(BaseMessage, frozen=True):
-    """Replica 1 to replica 0."""
+    """Replica 1 to replica 0. process_id is random, and tells a reconnection from a second copy."""
+
+    process_id: bytes = b""
+
+
+class ChainPosition(msgspec.Struct, frozen=True):
+    """A coordinator's confirmed records. setup_hash is empty if it is unknown."""
+
+    rewind_count: Index
+    record_count: Index
+    head_hash: bytes
+    setup_hash: bytes
+    has_pending_record: bool = False
 
 
 class ReplicaState(BaseMessage, frozen=True):
     """Each one's first message. The fields after term_number rank the two, in this order."""
 
     term_number: Index
-    rewind_count: Index
-    record_count: Index
+    chain: ChainPosition
     is_alone: bool
     is_candidate: bool
     was_elected: bool
     is_active: bool
 
 
+class ChainComparison(BaseMessage, frozen=True):
+    """The higher-ranked one: whether the other's chain is a prefix of its own."""
+
+    is_prefix: bool
+
+
+class RunOutcome(msgspec.Struct, frozen=True):
+    """The state beside the chain that a server's next active coordinator needs."""
+
+    failed_check: tuple[FailedCheck, str] | None = None
+    run_end: RunEnded | None = None
+
+
 class FollowRequest(BaseMessage, frozen=True):
-    """The lower-ranked one: it has durably left every earlier term, and has this chain."""
+    """The lower-ranked one: it has durably left every earlier term, and has this state."""
 
-    record_count: Index
     head_hash: bytes
-
-
-class ChainDiverged(BaseMessage, frozen=True):
-    """Active to standby: the chain of the FollowRequest is no prefix of its own."""
+    outcome: RunOutcome
+    final_plan: FinalPlan | None
 
 
 class StagedPayload(BaseMessage, frozen=True):
-    """Active to standby. Payload: one that a later record may name."""
+    """Active to standby. Payload: one that a later record may name.
+
+    No record will name those of the earlier messages with abandoned_numbers.
+    """
+
+    number: Index
+    abandoned_numbers: list[Index]
 
 
 class MetricsFile(BaseMessage, frozen=True):
@@ -108,8 +148,7 @@ class RecordBatch(BaseMessage, frozen=True):
     size_bytes: Index
     is_last: bool
     prune_index: Index
-    failed_check: tuple[FailedCheck, str] | None
-    run_end: RunEnded | None
+    outcome: RunOutcome
 
 
 class BatchResult(BaseMessage, frozen=True):
@@ -126,8 +165,15 @@ class StandbyAdmitted(BaseMessage, frozen=True):
     """Active to standby: it has every confirmed record, and each further one will wait for it."""
 
 
+class ReplicaFinish(BaseMessage, frozen=True):
+    """Active to standby: exit, with an error if reason is set. Without one, it has every record."""
+
+    reason: str | None
+    outcome: RunOutcome
+
+
 StandbyMessage = (
     RoleHello | CoordinatorRole | RankedPeerHello | Vote | ReplicaHello | ReplicaState
-    | FollowRequest | ChainDiverged | StagedPayload | MetricsFile | RecordBatch | BatchResult
-    | PlanStored | StandbyAdmitted
+    | ChainComparison | FollowRequest | StagedPayload | MetricsFile | RecordBatch | BatchResult
+    | PlanStored | StandbyAdmitted | ReplicaFinish
 )  # fmt: skip

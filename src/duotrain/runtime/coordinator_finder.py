@@ -2,8 +2,8 @@
 
 import asyncio
 import math
-from collections.abc import Awaitable, Callable
-from typing import Any
+from collections.abc import Awaitable, Collection
+from typing import Any, Protocol
 
 from duotrain.config.consortium import Address, Server
 from duotrain.net.connection import Connection
@@ -18,26 +18,34 @@ RECONNECTION_DELAY_SECONDS = 0.05
 VOTE_RETRY_SECONDS = 0.5
 
 
+class VoteSource(Protocol):
+    """A bank's voter for one server. `roles` are those of the connected coordinators."""
+
+    def observe_roles(self, roles: Collection[CoordinatorRole]) -> None: ...
+
+    def is_own_run(self, role: CoordinatorRole) -> bool: ...
+
+    async def update_vote(self, roles: Collection[CoordinatorRole]) -> Vote: ...
+
+
 class CoordinatorFinder:
     """If the server has a standby, an idle connection to each coordinator reports its role.
 
-    update_vote is None unless this node votes in the server's elections.
+    voter is None unless this node votes in the server's elections.
     """
 
-    def __init__(
-        self,
-        endpoint: Endpoint,
-        server: Server,
-        update_vote: Callable[[CoordinatorRole], Vote] | None = None,
-    ) -> None:
+    def __init__(self, endpoint: Endpoint, server: Server, voter: VoteSource | None = None) -> None:
         self.address = server.address
         """That of the newest connection from `connect_active`."""
         self._endpoint = endpoint
         self._server = server
-        self._update_vote = update_vote
+        self._voter = voter
         self._changes = Notifier()
         self._roles: dict[Address, CoordinatorRole] = {}
-        self._sent_votes: dict[Connection, Vote | None] = {}
+        self._role_connections: dict[Address, Connection] = {}
+        self._sent_votes: dict[Address, Vote] = {}
+        """Since the newest role from that address."""
+        self._has_new_role = False
         self._redial_events: dict[Address, asyncio.Event] = {}
         self._connection: Connection | None = None
         self._rank = -math.inf, False
@@ -46,27 +54,11 @@ class CoordinatorFinder:
         """Return that of the coordinator at `address`, or else that of a sole coordinator."""
         return self._roles.get(self.address, CoordinatorRole())
 
-    def has_sole_coordinator(self) -> bool:
-        """A server can remove its standby from its own consortium file, and from no other."""
-        numbers = [role.term_number for role in self._roles.values()]
-        return self._server.standby is None or None in numbers
-
-    def find_record_count(self) -> int | None:
-        """Return the server's, as of some time after this node's start.
-
-        A paused coordinator can have been replaced while its replica link still seems open. So a
-        count is valid only from one that is alone, or from both.
-        """
-        roles = self._roles.values()
-        counts = [role.record_count for role in roles if role.record_count is not None]
-        is_valid = len(counts) == 2 or any(role.is_alone for role in roles)
-        return max(counts, default=None) if is_valid else None
-
     def list_loops(self) -> list[Awaitable[None]]:
         """Return the coroutines that must run beside `connect_active`."""
         addresses = () if self._server.standby is None else self._server.coordinators
         loops: list[Awaitable[None]] = [self._watch_role(address) for address in addresses]
-        return loops if self._update_vote is None else [*loops, self._retry_votes()]
+        return loops if self._voter is None else [*loops, self._send_votes(self._voter)]
 
     async def connect_active(self, hello: BaseMessage) -> Connection:
         """Return a connection that closes once the server's other coordinator has taken over."""
@@ -119,13 +111,12 @@ class CoordinatorFinder:
                 refuse_message(connection, message)
 
         connection = await self._endpoint.connect(address, self._server.name, RoleHello())
-        self._sent_votes[connection] = None
+        self._role_connections[address] = connection
         try:
             connection.set_handler(handle_message)
             await connection.wait_closed()
         finally:
             connection.close()
-            del self._sent_votes[connection]
             self._roles.pop(address, None)
             self._changes.notify()
 
@@ -138,22 +129,20 @@ class CoordinatorFinder:
         if previous is not None and role.is_active and role.term_number != previous.term_number:
             for other_address in self._redial_events.keys() - {address}:
                 self._redial_events[other_address].set()
-        self._send_vote(role)
+        if self._voter is not None:
+            self._voter.observe_roles(self._roles.values())
+            self._sent_votes.pop(address, None)
+            self._has_new_role = True
         self._close_if_replaced()
         self._changes.notify()
 
-    async def _retry_votes(self) -> None:
-        """A silo cannot vote while its disk is full, or until it has a head again."""
+    async def _send_votes(self, voter: VoteSource) -> None:
+        """A silo cannot vote while its disk is full or until it has caught up, so it retries."""
         while True:
-            await asyncio.sleep(VOTE_RETRY_SECONDS)
-            for role in self._roles.values():
-                self._send_vote(role)
-
-    def _send_vote(self, role: CoordinatorRole) -> None:
-        if self._update_vote is None:
-            return
-        vote = self._update_vote(role)
-        for connection, sent_vote in self._sent_votes.items():
-            if vote != sent_vote:
-                self._sent_votes[connection] = vote
-                connection.send(vote)
+            await self._changes.wait_with_timeout(lambda: self._has_new_role, VOTE_RETRY_SECONDS)
+            self._has_new_role = False
+            vote = await voter.update_vote(self._roles.values())
+            for address, role in self._roles.items():
+                if vote != self._sent_votes.get(address) and voter.is_own_run(role):
+                    self._sent_votes[address] = vote
+                    self._role_connections[address].send(vote)

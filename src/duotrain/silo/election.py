@@ -1,7 +1,8 @@
 """A bank's vote on which of a server's two coordinators continues without the other."""
 
+import asyncio
 import contextlib
-from collections.abc import Sequence
+from collections.abc import Collection
 
 from duotrain.commit.record import SERVER_NAMES
 from duotrain.commit.silo_head import SiloHeadStore
@@ -11,69 +12,53 @@ from duotrain.protocol.standby_messages import CoordinatorRole, Vote
 from duotrain.runtime.coordinator_finder import CoordinatorFinder
 from duotrain.runtime.options import NodeOptions
 from duotrain.runtime.run_state_file import RunStateFile
+from duotrain.silo.vote_rules import SeenChain, VoteMachine
+from duotrain.system.concurrency import create_thread_pool
 
 
 def create_finders(
     options: NodeOptions, endpoint: Endpoint, heads: SiloHeadStore, replica_index: int
 ) -> list[CoordinatorFinder]:
     """Return one per server. Only replica 0 votes, because two replicas could vote differently."""
+    servers = options.consortium.servers
+    machine = VoteMachine(any(server.standby is None for server in servers))
     finders: list[CoordinatorFinder] = []
-    for server_index, server in enumerate(options.consortium.servers):
+    for server_index, server in enumerate(servers):
         is_voter = server.standby is not None and not replica_index
-        update_vote = Voter(options, server_index, heads, finders).update_vote if is_voter else None
-        finders.append(CoordinatorFinder(endpoint, server, update_vote))
+        voter = Voter(options, server_index, heads, machine) if is_voter else None
+        finders.append(CoordinatorFinder(endpoint, server, voter))
     return finders
 
 
 class Voter:
-    """Casts the silo's one vote in each term of one server."""
+    """Stores the silo's one vote in each term of one server."""
 
     def __init__(
-        self,
-        options: NodeOptions,
-        server_index: int,
-        heads: SiloHeadStore,
-        finders: Sequence[CoordinatorFinder],
+        self, options: NodeOptions, server_index: int, heads: SiloHeadStore, machine: VoteMachine
     ) -> None:
         self._file = RunStateFile(options, f"{SERVER_NAMES[server_index]}-vote.v1", Vote())
+        self._server_index = server_index
         self._heads = heads
-        self._finders = finders
-        self._other_index = 1 - server_index
+        self._machine = machine
+        self._pool = create_thread_pool(1, "vote")
 
-    def update_vote(self, role: CoordinatorRole) -> Vote:
+    def observe_roles(self, roles: Collection[CoordinatorRole]) -> None:
+        self._machine.observe_roles(self._server_index, roles, self._get_seen_chain())
+
+    def is_own_run(self, role: CoordinatorRole) -> bool:
+        return self._machine.is_own_run(role, self._get_seen_chain())
+
+    async def update_vote(self, roles: Collection[CoordinatorRole]) -> Vote:
         """Return the vote, which is durable. On a full disk, it stays the previous one."""
-        vote = self._file.value
-        if role.term_number is not None and role.term_number > vote.term_number:
-            vote = Vote(role.term_number)
-        is_open = vote.term_number == role.term_number and vote.replica_index is None
-        if is_open and (role.is_elected or self._has_every_record(role)):
-            vote = Vote(vote.term_number, role.replica_index)
-        if vote != self._file.value:
+        file, seen = self._file, self._get_seen_chain()
+        vote = self._machine.choose_vote(self._server_index, file.value, roles, seen)
+        if vote != file.value:
             with contextlib.suppress(DiskFullError):
-                self._file.store_value(vote)
-        return self._file.value
+                await asyncio.get_running_loop().run_in_executor(self._pool, file.store_value, vote)
+        return file.value
 
-    def _has_every_record(self, role: CoordinatorRole) -> bool:
-        """A candidate cannot know that its disk is an old backup, but the silo's head shows it.
-
-        After the setup, a silo without a head has lost its disk, and perhaps a vote with it.
-        """
-        if (record_count := role.candidate_record_count) is None:
-            return False
-        if (head := self._heads.head) is None:
-            return record_count <= 1
-        return self._heads.is_rewinding or (
-            head.index < record_count and self._is_confirmed(record_count)
-        )
-
-    def _is_confirmed(self, record_count: int) -> bool:
-        """Restored silos could elect a stale coordinator at each server, and that pair would fork.
-
-        So a silo that has not caught up compares the candidate with the other server, which can be
-        one record ahead. If that has no standby, its sole coordinator has every record.
-        """
-        other_finder = self._finders[self._other_index]
-        if self._heads.has_accepted_record or other_finder.has_sole_coordinator():
-            return True
-        other_count = other_finder.find_record_count()
-        return other_count is not None and other_count <= record_count + 1
+    def _get_seen_chain(self) -> SeenChain:
+        heads = self._heads
+        if heads.head is None or heads.is_rewinding:
+            return SeenChain(is_rewinding=heads.is_rewinding)
+        return SeenChain(heads.head.index + 1, heads.setup_hash)

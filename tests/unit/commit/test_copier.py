@@ -21,9 +21,9 @@ def open_standby(pair):
 
 async def copy_records(active, standby):
     reader, writer = active.create_reader(), standby.create_writer()
-    start_index, _ = await writer.begin_copy()
+    await writer.begin_copy(reader.read_intact_entries)
     last = reader.get_newest_entry(None)
-    entries = [*await reader.read_entries(start_index, last), last]
+    entries = [*await reader.read_entries(standby.record_count, last), last]
     for digest in await writer.add_batch(encode_entries(entries), active.prune_index):
         await writer.import_payload(digest, await reader.read_payload(digest))
     await writer.store_batches(active.prune_index)

@@ -5,14 +5,15 @@ import itertools
 import pytest
 
 from duotrain.coordinator.standby.terms import StoredTerm, TermMachine
-from duotrain.errors import DiskFullError
-from duotrain.protocol.standby_messages import Vote
+from duotrain.protocol.standby_messages import ChainPosition, Vote
 
 
-def count_votes(replica_index, votes, term, store_term=lambda term: None):
-    machine = TermMachine(replica_index, len(votes), term, store_term)
-    machine.votes = dict(enumerate(votes))
-    machine.count_votes()
+def count_votes(replica_index, votes, term):
+    machine = TermMachine(replica_index, len(votes), term)
+    for silo_index, vote in enumerate(votes):
+        machine.record_vote(silo_index, vote)
+    if (next_term := machine.count_votes()) is not None:
+        machine.enter_term(next_term, is_linked=False)
     return machine
 
 
@@ -33,17 +34,14 @@ def test_votes_count_only_until_the_coordinator_has_left_their_term(term, is_ele
     assert count_votes(1, [Vote(3, 1)], term).is_alone == is_elected
 
 
-def test_term_that_cannot_be_stored_gives_no_right():
-    def store_term(term):
-        raise DiskFullError("full")
-
-    machine = TermMachine(0, 1, StoredTerm(), store_term)
-    with pytest.raises(DiskFullError):
-        machine.begin_term(1)
+def test_term_gives_no_right_until_it_is_stored():
+    machine = TermMachine(0, 1, StoredTerm())
+    machine.record_vote(0, Vote(1, 0))
+    assert machine.count_votes() == StoredTerm(1, was_elected=True)
     assert (machine.is_active, machine.term) == (False, StoredTerm())
 
 
 def test_coordinators_with_empty_disks_continue_after_the_term_of_most_banks():
     machine = count_votes(0, [Vote(7), Vote(7), Vote(2**61)], StoredTerm())
     assert machine.is_term_obsolete()
-    assert machine.get_newest_number() == 7
+    assert machine.create_state(ChainPosition(0, 0, b"", b"")).term_number == 7

@@ -54,6 +54,8 @@ class PayloadStore:
         self._cached: deque[_StagedPayload] = deque(maxlen=CACHED_PAYLOAD_COUNT)
         self._appended_record_count = 0
         self._retained_digests: frozenset[bytes] | None = None
+        # Retained as well, for a copy that a standby has not completed.
+        self.pinned_digests: frozenset[bytes] = frozenset()
         # Guards the two queues and `_locked_digests`. It is never held during I/O.
         self._condition = threading.Condition()
         self._locked_digests: set[bytes] = set()
@@ -194,7 +196,8 @@ class PayloadStore:
         with self._condition:
             if self._retained_digests is None or digest in self._retained_digests:
                 return False
-            return all(item.digest != digest for item in self._staged)
+            is_staged = any(item.digest == digest for item in self._staged)
+            return not is_staged and digest not in self.pinned_digests
 
     def _sync_file(self, digest: bytes) -> None:
         file_id = self._files.read_file_id(digest)

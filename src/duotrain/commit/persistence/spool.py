@@ -10,6 +10,7 @@ import msgspec
 import numpy as np
 
 from duotrain.commit.chain import Entry, check_links, create_entry
+from duotrain.commit.pending_writes import record_progress
 from duotrain.ring.types import Words
 from duotrain.storage.state_directory import translate_os_errors
 
@@ -70,6 +71,7 @@ class RecordSpool:
             with translate_os_errors(self._directory):
                 self._file.seek(start)
                 content = self._file.read(stop - start)
+            record_progress()
             yield from decode_entries(content)
 
     def close(self) -> None:

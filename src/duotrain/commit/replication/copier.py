@@ -1,26 +1,29 @@
-"""The store operations with which a standby copies its own server's chain, outside any session.
+"""The store operations with which a standby copies its own server's chain, outside any session,
+and the repair of a chain, which a session runs too.
 
 As in a synchronization, the payloads are stored first and the records in one transaction, so the
 standby's state directory is always a complete one.
 """
 
 from collections.abc import Awaitable, Callable
+from contextlib import closing
 from functools import partial
 from typing import Any, Protocol
 
 from duotrain.commit.chain import Entry, get_head_hash
-from duotrain.commit.errors import SessionError
+from duotrain.commit.errors import InvalidChainError, SessionError
 from duotrain.commit.persistence.spool import RecordSpool, decode_entries
 from duotrain.commit.persistence.store import READ_BATCH_ENTRY_COUNT, Store
 from duotrain.ring.types import Words
 
 Submit = Callable[[Callable[[], Any]], Awaitable[Any]]
+FetchEntries = Callable[[int], Awaitable[list[Entry]]]
 
 
 class Mirror(Protocol):
     """What a ledger needs from its server's standby."""
 
-    def send_payload(self, payload: Words) -> None:
+    def send_payload(self, payload: Words, is_abandoned: Callable[[], bool]) -> None:
         """Start the copy of a payload that a record may name later."""
 
     async def replicate_entry(self, entry: Entry | None) -> None:
@@ -29,14 +32,73 @@ class Mirror(Protocol):
     async def flush_state(self) -> None:
         """Give a connected standby a bounded time to learn of the run's end."""
 
+    async def probe_standby(self) -> None:
+        """Return once the standby shows that it still follows. Otherwise raise SessionError."""
+
+    async def fetch_entries(self, start_index: int) -> list[Entry]:
+        """Return a batch of a connected standby's intact entries, or []."""
+
+    async def fetch_payload(self, digest: bytes) -> Words | None:
+        """Return a connected standby's intact copy, or None."""
+
+
+async def repair_chain(store: Store, submit: Submit, fetch_entries: FetchEntries) -> int | None:
+    """Rewrite the database from its intact records and fetched ones. A fetch returns at least one.
+
+    The hash of the head, which is in memory, authenticates every record before it. If the records
+    do not lead to it, change nothing and return the index at which that shows.
+    """
+    with closing(store.create_spool(None)) as spool:
+        while (index := spool.next_index) < store.confirmed_count:
+            entries = await submit(partial(store.read_or_restore_entries, index))
+            entries = entries or (await fetch_entries(index))[: store.confirmed_count - index]
+            try:
+                await submit(partial(spool.append_entries, entries))
+            except InvalidChainError:
+                return index
+        if get_head_hash(spool.head) != get_head_hash(store.get_head()):
+            return index - 1
+        await submit(partial(store.replace_chain, spool))
+    return None
+
 
 class ChainReader:
-    """The active coordinator's side. submit_payload runs a function on a payload thread."""
+    """What the other coordinator can read. submit_payload runs a function on a payload thread."""
 
     def __init__(self, store: Store, submit: Submit, submit_payload: Submit) -> None:
         self._store = store
         self._submit = submit
         self._submit_payload = submit_payload
+        self._is_pinning = False
+
+    def get_setup_hash(self) -> bytes:
+        """Return the first record's hash, or nothing if the chain is empty or awaits a repair."""
+        setup = self._store.retained.find_entry(0)
+        return b"" if setup is None else setup.record_hash
+
+    async def has_prefix(self, record_count: int, head_hash: bytes) -> bool:
+        """Return False if the chain is shorter, or if an intact record contradicts head_hash."""
+        if record_count >= self._store.confirmed_count:
+            return head_hash == get_head_hash(self._store.get_head())
+        entries = await self.read_intact_entries(record_count)
+        return not entries or entries[0].header.parent_hash == head_hash
+
+    def read_intact_entries(self, start_index: int) -> Awaitable[list[Entry]]:
+        return self._submit(partial(self._store.read_or_restore_entries, start_index))
+
+    def pin_payloads(self) -> Awaitable[tuple[int, Entry | None]]:
+        """Return the prune index and the head, whose payloads stay until `unpin_payloads`."""
+        store, self._is_pinning = self._store, True
+
+        def pin_retained() -> tuple[int, Entry | None]:
+            if self._is_pinning:
+                store.payloads.pinned_digests = store.retained.get_digests()
+            return store.prune_index, store.get_head()
+
+        return self._submit(pin_retained)
+
+    def unpin_payloads(self) -> None:
+        self._is_pinning, self._store.payloads.pinned_digests = False, frozenset()
 
     def get_newest_entry(self, confirmable: Entry | None) -> Entry | None:
         """Return `confirmable` while it is the pending entry, and else the head."""
@@ -70,13 +132,20 @@ class ChainWriter:
         self._spool: RecordSpool | None = None
         self._has_stored = False
 
-    async def begin_copy(self) -> tuple[int, bytes] | None:
-        """Return the record count and the head hash, or None if the chain has a gap."""
+    async def begin_copy(self, fetch_entries: FetchEntries) -> None:
+        """Repair any damage. The first `add_batch` with a prune_index lists the lost payloads."""
         store = self._store
         await self._submit(store.begin_synchronization)
-        if store.damage is not None or store.uncopied_indexes:
-            return None
-        return store.confirmed_count, get_head_hash(store.get_head())
+        if store.uncopied_indexes:
+            store.damage = f"{len(store.uncopied_indexes)} old records are missing"
+        if store.damage is None:
+            return
+        if (index := await repair_chain(store, self._submit, fetch_entries)) is not None:
+            raise SessionError(f"The other coordinator has another record at index {index}.")
+
+    def check_next_entries(self) -> Awaitable[bool]:
+        """After a SessionError, the next `begin_copy` repairs the store."""
+        return self._submit(self._store.check_next_entries)
 
     def add_batch(self, encoded: bytes, prune_index: int | None) -> Awaitable[list[bytes]]:
         """Add records. With the prune_index of the last batch, return the payloads to request."""

@@ -39,6 +39,14 @@ CHECK_PASS_INTERVAL_SECONDS = 600.0
 MAX_PEER_TAG_COUNT = 8
 
 
+async def check_stored_records(check_next_entries: Callable[[], Awaitable[bool]]) -> None:
+    """Read every record and validation payload in turn. Raise SessionError at a corrupt one."""
+    while True:
+        await asyncio.sleep(CHECK_BATCH_INTERVAL_SECONDS)
+        if await check_next_entries():
+            await asyncio.sleep(CHECK_PASS_INTERVAL_SECONDS)
+
+
 class Session:
     """Created by `Ledger.open_session`. The coordinator uses only the first three methods.
 
@@ -65,14 +73,17 @@ class Session:
         self._has_changed = asyncio.Event()
         self._error: BaseException | None = None
         self._request_count = self._probe_count = self._answered_probe_number = 0
+        self._peer_probe_number = 0
         self.machine = CommitMachine(self, store, is_orchestrator, mirror)
         self._store = store
+        self._mirror = mirror
         self._backfill = Backfill(self, store, self._has_changed.set)
         self._tasks = [
             asyncio.create_task(self._fail_on_error(function))
             for function in (
                 self.machine.run_session,
                 self._check_records,
+                self._answer_probes,
                 self._backfill.serve_requests,
             )
         ]
@@ -90,7 +101,8 @@ class Session:
                 self._peer_tags.append(message)
                 self._has_changed.set()
             case ChainProbe(number, is_reply=False):
-                self._send(ChainProbe(number, is_reply=True))
+                self._peer_probe_number = number
+                self._has_changed.set()
             case ChainProbe(number):
                 self._answered_probe_number = number
                 self._has_changed.set()
@@ -138,8 +150,11 @@ class Session:
         )
 
     async def probe_peer(self) -> None:
-        """Return once the peer shows that no newer session has replaced this one."""
+        """Return once the peer shows that no newer session has replaced this one, and each
+        server's standby that it has no further record. Call before reporting a record as lost."""
         self.check_open()
+        if self._mirror is not None:
+            await self._mirror.probe_standby()
         number = self._probe_count = self._probe_count + 1
         self._send(ChainProbe(number, is_reply=False))
         await self.wait_until(lambda: self._answered_probe_number >= number)
@@ -186,14 +201,23 @@ class Session:
     async def finish_backfill(self) -> None:
         await self._backfill.copy_records()
 
+    async def _answer_probes(self) -> None:
+        def has_new_probe() -> bool:
+            return self._peer_probe_number != number
+
+        number = 0
+        while True:
+            await self.wait_until(has_new_probe)
+            number = self._peer_probe_number
+            if self._mirror is not None:
+                await self._mirror.probe_standby()
+            self._send(ChainProbe(number, is_reply=True))
+
     async def _check_records(self) -> None:
         """Copy the uncopied records, and then find corrupt ones while the peer still has them."""
         await self.wait_until(lambda: self.machine.is_synchronized)
         await self.finish_backfill()
-        while True:
-            await asyncio.sleep(CHECK_BATCH_INTERVAL_SECONDS)
-            if await self.call_store(self._store.check_next_entries):
-                await asyncio.sleep(CHECK_PASS_INTERVAL_SECONDS)
+        await check_stored_records(partial(self.call_store, self._store.check_next_entries))
 
     async def _fail_on_error(self, function: Callable[[], Awaitable[None]]) -> None:
         try:

@@ -34,7 +34,7 @@ from duotrain.commit.persistence.spool import (
 )
 from duotrain.commit.persistence.store import Store
 from duotrain.commit.replication.commit_io import CommitIO, Delivery
-from duotrain.commit.replication.copier import Mirror
+from duotrain.commit.replication.copier import Mirror, repair_chain
 from duotrain.commit.replication.excerpt import check_excerpt, select_excerpt
 from duotrain.commit.replication.messages import (
     ChainPayload,
@@ -102,8 +102,7 @@ class Synchronization:
             else:
                 own = msgspec.structs.replace(own, pending_record=None)
         if store.damage is not None:
-            with closing(store.create_spool(None)) as spool:
-                await self._repair_chain(spool)
+            await self._repair_chain()
         await self._check_prefix(own, peer)
         with closing(store.create_spool(store.get_head())) as spool:
             await self._copy_chain(own, peer, spool)
@@ -126,21 +125,24 @@ class Synchronization:
         if self._mirror is not None:
             await self._mirror.replicate_entry(self._store.get_pending() or self._store.get_head())
 
-    async def _repair_chain(self, spool: RecordSpool) -> None:
-        """The hash of the head, which is in memory, authenticates every record before it."""
-        io, store = self._io, self._store
-        while (index := spool.next_index) < store.confirmed_count:
-            entries = await io.call_store(store.read_or_restore_entries, index)
-            if not entries:
-                _, entries = await self._fetch_entries(index)
-                del entries[store.confirmed_count - index :]
-            try:
-                await io.call_store(spool.append_entries, entries)
-            except InvalidChainError as error:
-                raise _create_fork_error(index) from error
-        if get_head_hash(spool.head) != get_head_hash(store.get_head()):
-            raise _create_fork_error(index - 1)
-        await io.call_store(store.replace_chain, spool)
+    async def _repair_chain(self) -> None:
+        async def fetch_entries(index: int) -> list[Entry]:
+            return await self._fetch_standby_entries(index) or (await self._fetch_entries(index))[1]
+
+        if (
+            index := await repair_chain(self._store, self._io.call_store, fetch_entries)
+        ) is not None:
+            raise _create_fork_error(index)
+
+    async def _fetch_standby_entries(self, start_index: int) -> list[Entry]:
+        """Return the standby's copies of this coordinator's confirmed entries."""
+        count = self._store.confirmed_count - start_index
+        if self._mirror is None or count <= 0:
+            return []
+        return (await self._mirror.fetch_entries(start_index))[:count]
+
+    async def _fetch_standby_payload(self, digest: bytes) -> Words | None:
+        return None if self._mirror is None else await self._mirror.fetch_payload(digest)
 
     async def _check_prefix(self, own: ChainSummary, peer: ChainSummary) -> None:
         """On the server with the longer chain, halt if the peer confirmed a different record."""
@@ -237,6 +239,7 @@ class Synchronization:
             raise create_invalid_chain_error(error) from error
         excerpt = entries[: message.excerpt_count if checkpoint_index else 0]
         if len(entries) == len(excerpt):
+            await self._io.probe_peer()
             raise create_lost_record_error(excerpt[-1].header.index + 1 if excerpt else start_index)
         return excerpt, entries[len(excerpt) :]
 
@@ -263,9 +266,15 @@ class Synchronization:
             if not message.is_available and index >= confirmed_count:
                 # The orchestrator now knows of the damage, and will not offer the record again.
                 raise SessionError(f"A payload of unconfirmed record {index} is corrupt.")
-            if not message.is_available:
+            copy = (
+                payload
+                if message.is_available
+                else await self._fetch_standby_payload(message.digest)
+            )
+            if copy is None:
+                await io.probe_peer()
                 raise create_lost_payload_error(message.digest, index)
-            await io.call_store(store.payloads.import_payload, message.digest, payload)
+            await io.call_store(store.payloads.import_payload, message.digest, copy)
         if missing_digests:
             io.report_recovery("copy_payloads", f"copied {len(missing_digests)} payloads")
 
@@ -295,11 +304,17 @@ class Synchronization:
         delivery = await self._receive_delivery()
         match delivery.message:
             case ChainRecordsRequest() as request:
-                encoded, excerpt_count = await self._io.call_store(self._encode_records, request)
+                batch, excerpt_count = await self._io.call_store(self._read_batch, request)
+                if len(batch) == excerpt_count:
+                    index = batch[-1].header.index + 1 if batch else request.start_index
+                    batch += await self._fetch_standby_entries(index)
+                encoded = encode_entries(batch)
                 reply = ChainRecords(len(encoded), excerpt_count)
                 self._io.send_message(reply, pad_to_words(encoded))
             case ChainPayloadRequest(digest):
                 payload = await self._io.call_store(self._store.payloads.read_payload, digest)
+                if payload is None:
+                    payload = await self._fetch_standby_payload(digest)
                 arrays = () if payload is None else (payload,)
                 self._io.send_message(ChainPayload(digest, payload is not None), *arrays)
             case ChainSynchronized(head_hash, needs_backfill):
@@ -309,7 +324,7 @@ class Synchronization:
                 return delivery
         return None
 
-    def _encode_records(self, request: ChainRecordsRequest) -> tuple[bytes, int]:
+    def _read_batch(self, request: ChainRecordsRequest) -> tuple[list[Entry], int]:
         """Return any excerpt and up to RECORD_BATCH_SIZE_BYTES after it, and the excerpt's length.
 
         Old records that fit in one batch are sent at once, so a short chain needs no backfill.
@@ -322,7 +337,7 @@ class Synchronization:
             size_bytes += len(entry.encoded)
             if size_bytes >= RECORD_BATCH_SIZE_BYTES:
                 break
-        return encode_entries(batch), len(excerpt)
+        return batch, len(excerpt)
 
 
 def _is_conflicting(own: ChainSummary, peer: ChainSummary) -> bool:

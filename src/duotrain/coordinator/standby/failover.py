@@ -6,42 +6,65 @@ To every other party, a takeover is a restart of the server's coordinator at ano
 
 import asyncio
 import functools
+import secrets
 from collections.abc import Callable
 from typing import Protocol
+
+import msgspec
 
 from duotrain.commit.errors import InvalidChainError, SessionError
 from duotrain.commit.ledger import Ledger
 from duotrain.commit.standby_marker import set_standby_marker
 from duotrain.coordinator.final_plan import FinalPlanStore
 from duotrain.coordinator.metrics_store import MetricsStore
-from duotrain.coordinator.standby.log_follower import LogFollower, ObsoleteChainError
-from duotrain.coordinator.standby.log_sender import LogSender, RunOutcome
+from duotrain.coordinator.standby.log_follower import LogFollower
+from duotrain.coordinator.standby.log_sender import LogSender
 from duotrain.coordinator.standby.replica_link import ReplicaLink
 from duotrain.coordinator.standby.role_server import RoleServer, listen_as_coordinator
 from duotrain.coordinator.standby.takeover_timer import (
+    MAX_SILENT_POLL_COUNT,
     POLL_SECONDS,
+    RETRY_SECONDS,
     STANDBY_DELAY_SECONDS,
     TakeoverTimer,
 )
-from duotrain.coordinator.standby.terms import StoredTerm, TermMachine, outranks_replica
-from duotrain.errors import DiskFullError, HaltError, RangeError
+from duotrain.coordinator.standby.terms import (
+    StoredTerm,
+    TermMachine,
+    choose_link_action,
+    create_link_term,
+    outranks_replica,
+)
+from duotrain.errors import DiskFullError, DuotrainError, HaltError, RangeError
 from duotrain.monitoring.monitor import Monitor
 from duotrain.net.connection import Connection
 from duotrain.net.endpoint import Endpoint
 from duotrain.protocol import standby_messages as standby
 from duotrain.protocol.failures import RunHalted
-from duotrain.protocol.messages import Finish
-from duotrain.protocol.standby_messages import CoordinatorRole
+from duotrain.protocol.standby_messages import CoordinatorRole, RunOutcome
 from duotrain.runtime.options import NodeOptions
 from duotrain.runtime.run_end import wait_until_idle
 from duotrain.runtime.run_state_file import RunStateFile
-from duotrain.system.concurrency import Notifier, run_first
+from duotrain.system.concurrency import Notifier, create_thread_pool, run_first
 
 TERM_FILE_NAME = "term.v1"
 RECONNECTION_DELAY_SECONDS = STANDBY_DELAY_SECONDS / 3
 """Two coordinators that can reconnect do so before the standby asks for votes."""
 VOTE_DETAIL = "cannot reach this server's other coordinator, and awaits the banks' votes"
 STALE_DETAIL = "cannot reach this server's other coordinator, which may have newer records"
+DIVERGENCE_DETAIL = (
+    "this server's two coordinators have different confirmed records, so their state directories "
+    "belong to different runs or to a fork; compare them with `duotrain audit`, and restart the "
+    "coordinator that has the wrong one with an empty state directory"
+)
+INCOMPLETE_COPY_REASON = (
+    "The run has ended, but the active coordinator could not supply every record, so this state "
+    "directory is incomplete; start all coordinators of both servers again to complete it."
+)
+
+
+class ObsoleteChainError(DuotrainError):
+    """An approved rewind has discarded records of this chain, so the standby must set it aside."""
 
 
 class ActiveCoordinator(Protocol):
@@ -51,6 +74,8 @@ class ActiveCoordinator(Protocol):
     def is_disk_full(self) -> bool: ...
 
     def get_outcome(self) -> RunOutcome: ...
+
+    def adopt_outcome(self, outcome: RunOutcome) -> None: ...
 
     async def accept_connection(self, connection: Connection) -> None: ...
 
@@ -75,17 +100,19 @@ class Failover:
         self._endpoint = endpoint
         self._monitor = monitor
         self._changes = Notifier()
-        term_file = RunStateFile(options, TERM_FILE_NAME, StoredTerm())
+        self._reader = ledger.create_reader()
+        self._final_plan = final_plan
+        self._term_file = RunStateFile(options, TERM_FILE_NAME, StoredTerm())
+        self._term_pool = create_thread_pool(1, "term")
+        self._term_lock = asyncio.Lock()
+        """Held from the choice of a term until it is entered."""
         self._terms = terms = TermMachine(
-            options.replica_index,
-            len(options.consortium.silos),
-            term_file.value,
-            term_file.store_value,
+            options.replica_index, len(options.consortium.silos), self._term_file.value
         )
         self._timer = TakeoverTimer(options.replica_index, terms.term.number)
         self._roles = RoleServer(options.consortium, self._handle_vote)
         self._sender = LogSender(
-            ledger, metrics, final_plan, terms, self._changes, self._get_outcome
+            ledger, metrics, final_plan, terms, self._changes, lambda: self._role.get_outcome()
         )
         ledger.mirror, final_plan.replicate_plan = self._sender, self._sender.replicate_plan
         self._create_coordinator = create_coordinator
@@ -98,6 +125,8 @@ class Failover:
         self._next_connection: Connection | None = None
         self._has_new_votes = asyncio.Event()
         self._takeover_record_count = 0
+        self._hello = standby.ReplicaHello(secrets.token_bytes(16))
+        self._has_diverged = False
         if not ledger.record_count:
             set_standby_marker(options.state_directory, True)
         self._apply_terms()
@@ -116,20 +145,30 @@ class Failover:
             case standby.RoleHello():
                 await self._roles.serve_client(connection)
             case standby.ReplicaHello() if connection.peer_name == self._server.name:
-                if self._next_connection is not None:
-                    self._next_connection.close()
-                if self._link is not None:  # It is half-open, because replica 1 has restarted.
-                    self._link.connection.close()
-                self._next_connection = connection
-                self._changes.notify()
+                await self._accept_replica(connection)
             case _:
                 await self._serve_client(connection)
 
+    async def _accept_replica(self, connection: Connection) -> None:
+        """The link of a restarted replica 1 may be half-open, and then times out."""
+        link = self._link
+        if link is not None and link.connection.hello != connection.hello:
+            timeout = asyncio.sleep(POLL_SECONDS * MAX_SILENT_POLL_COUNT)
+            await run_first(link.connection.wait_closed(), timeout)
+            if not link.connection.is_closed:
+                name = self._server.name
+                connection.refuse(f"replica 1 of {name} is already connected; stop the second copy")
+                return
+        for previous in self._next_connection, None if link is None else link.connection:
+            if previous is not None:
+                previous.close()
+        self._next_connection = connection
+        self._changes.notify()
+
     async def _serve_client(self, connection: Connection) -> None:
-        """A client whose consortium file lacks the standby waits here, if this one is."""
-        while isinstance(self._role, LogFollower):
-            is_active = self._changes.wait_until(lambda: self._terms.is_active)
-            await run_first(is_active, connection.wait_closed())
+        """A client waits here if its consortium file lacks the standby, or if its role is old."""
+        while isinstance(self._role, LogFollower) or not self._terms.accepts_clients:
+            await run_first(self._changes.wait_for_change(), connection.wait_closed())
             if connection.is_closed:
                 return
         self._clients.add(connection)
@@ -163,15 +202,38 @@ class Failover:
             await self._sender.flush_state()
             self._send_finish(str(error))
             raise
-        await self._sender.flush_state(self._options.linger_seconds)
-        self._send_finish(None)
+        if self._link is not None:
+            await self._complete_copy()
+            self._send_finish(None if self._sender.is_stored() else INCOMPLETE_COPY_REASON)
+
+    async def _complete_copy(self) -> None:
+        """Wait for a standby that is catching up, unless it makes no progress for --linger."""
+        sender = self._sender
+        await sender.flush_state()
+        if not sender.is_stored():
+            self._monitor.set_state("finishing", [self._server.name], "the standby is catching up")
+        await run_first(
+            self._changes.wait_until(sender.is_stored),
+            wait_until_idle(
+                lambda: self._terms.is_linked and not sender.is_blocked,
+                self._options.linger_seconds,
+            ),
+        )
 
     def _send_finish(self, reason: str | None) -> None:
-        if self._link is not None:
-            self._link.connection.send(Finish(reason))
+        """A replaced coordinator that is just reconnecting must not end its successor."""
+        if self._link is not None and self._terms.is_linked:
+            self._link.connection.send(standby.ReplicaFinish(reason, self._role.get_outcome()))
 
-    def _get_outcome(self) -> RunOutcome:
-        return RunOutcome() if isinstance(self._role, LogFollower) else self._role.get_outcome()
+    def _get_position(self) -> standby.ChainPosition:
+        ledger = self._ledger
+        return standby.ChainPosition(
+            ledger.get_rewind_count(),
+            ledger.record_count,
+            ledger.head_hash,
+            self._reader.get_setup_hash(),
+            ledger.has_pending_record(),
+        )
 
     def _is_healthy(self) -> bool:
         """A coordinator whose disk fails leaves the run to the other."""
@@ -181,22 +243,46 @@ class Failover:
         return not (is_full or is_blocked or self._timer.has_recent_disk_fault())
 
     def _handle_vote(self, silo_index: int, vote: standby.Vote) -> None:
-        self._terms.votes[silo_index] = vote
+        self._terms.record_vote(silo_index, vote)
         self._has_new_votes.set()
 
     async def _count_votes(self) -> None:
         while True:
             await self._has_new_votes.wait()
             self._has_new_votes.clear()
-            if self._link is None:
-                is_final = isinstance(self._role, LogFollower) and self._role.has_final_record
-                if is_final and self._timer.may_ask_for_votes():
+            self._apply_terms()
+            if self._link is not None:
+                continue
+            async with self._term_lock:
+                if self._may_announce_end():
                     self._terms.announce_end(self._ledger.head_hash)
                 try:
-                    self._terms.count_votes()
+                    if (term := self._terms.count_votes()) is not None:
+                        await self._change_term(term, is_linked=False)
                 except DiskFullError as error:
                     self._record_full_disk(error)
+
+    def _may_announce_end(self) -> bool:
+        """An early release counts only after a start, because the banks may still be training."""
+        follower = self._role
+        if not (isinstance(follower, LogFollower) and self._timer.may_ask_for_votes()):
+            return False
+        is_start = not self._takeover_record_count
+        return follower.has_final_record or (is_start and follower.has_release)
+
+    async def _change_term(self, term: StoredTerm, is_linked: bool) -> None:
+        """Call with `_term_lock`, and never cancel it while the process continues."""
+        if not term.is_candidate:
+            self._terms.deactivate()
             self._apply_terms()
+        if term != self._terms.term:
+            await self._store_term(term)
+        self._terms.enter_term(term, is_linked)
+        self._apply_terms()
+
+    async def _store_term(self, term: StoredTerm) -> None:
+        store_value = functools.partial(self._term_file.store_value, term)
+        await self._ledger.writes.submit(self._term_pool, store_value)
 
     async def _poll_link(self) -> None:
         while True:
@@ -225,56 +311,49 @@ class Failover:
                 connection.close()
             set_standby_marker(options.state_directory, True)
             self._role = self._create_follower()
-        is_asking = self._link is None and terms.needs_votes and self._timer.may_ask_for_votes()
-        record_count = ledger.record_count + ledger.has_pending_record()
-        is_current = terms.is_alone or self._link is not None
-        self._roles.set_role(
-            CoordinatorRole(
-                options.replica_index,
-                terms.term.number if terms.term.is_candidate else 0,
-                terms.is_active,
-                terms.is_elected,
-                record_count if is_asking and self._is_healthy() else None,
-                terms.is_elected and 0 < ledger.record_count <= self._takeover_record_count,
-                ledger.record_count if is_current else None,
-                terms.is_alone,
-            )
-        )
+            if terms.has_resigned:
+                detail = "a record is missing or corrupt; start this server's other coordinator"
+                self._monitor.record_event("recovery", action="await_replica", detail=detail)
+        may_ask = self._link is None and self._timer.may_ask_for_votes()
+        role = terms.create_role(self._get_position(), may_ask and self._is_healthy())
+        is_taking_over = terms.is_elected and 0 < ledger.record_count <= self._takeover_record_count
+        self._roles.set_role(msgspec.structs.replace(role, is_taking_over=is_taking_over))
         if self._link is None and not terms.is_active:
-            is_stale = not terms.term.is_candidate or terms.is_term_obsolete()
+            is_stale = not terms.needs_votes or terms.is_term_obsolete()
             detail = STALE_DETAIL if is_stale else VOTE_DETAIL
+            detail = DIVERGENCE_DETAIL if self._has_diverged else detail
             self._monitor.set_state("connecting", [self._server.name], detail)
-        elif is_asking and terms.end_hash is None:
+        elif may_ask and terms.needs_votes and terms.end_hash is None:
             self._monitor.record_cause(self._server.name, VOTE_DETAIL)
         self._changes.notify()
 
     async def _run_links(self) -> None:
         """Return once the other coordinator has finished the run."""
         while True:
-            connection, term = await self._get_replica_connection(), self._terms.term
+            connection = await self._get_replica_connection()
             self._link = link = ReplicaLink(connection)
             try:
-                await run_first(self._serve_link(link), connection.wait_closed())
+                await self._serve_link(link)
             except (SessionError, InvalidChainError) as error:
-                self._monitor.record_event("recovery", action="reconnect", detail=str(error))
+                if not connection.is_closed:
+                    self._monitor.record_event("recovery", action="reconnect", detail=str(error))
             except DiskFullError as error:
                 self._record_full_disk(error)
             finally:
                 connection.close()
                 self._link = None
-            match link.last_message:
-                case standby.ChainDiverged() if not self._terms.is_active:
-                    raise ObsoleteChainError("the standby has records that its server discarded")
-                case Finish(str(reason)):
-                    raise HaltError(reason)
-                case Finish():
-                    return
-            if self._terms.term != term:
+            if (finish := link.last_message) is not None:
+                self._role.adopt_outcome(finish.outcome)
+                if finish.reason is not None:
+                    raise HaltError(finish.reason)
+                return
+            if self._terms.is_linked:
                 self._record_lost_link()
             self._has_new_votes.set()
 
     def _record_lost_link(self) -> None:
         terms = self._terms
+        terms.lose_link()
         self._takeover_record_count = self._ledger.record_count + 1  # One may be pending.
         delay_seconds = self._timer.record_lost_link(terms.is_active)
         asyncio.get_running_loop().call_later(delay_seconds, self._has_new_votes.set)
@@ -285,8 +364,10 @@ class Failover:
     async def _get_replica_connection(self) -> Connection:
         while True:
             if self._options.replica_index:
-                await asyncio.sleep(RECONNECTION_DELAY_SECONDS)
-                address, hello = self._server.address, standby.ReplicaHello()
+                await asyncio.sleep(
+                    RETRY_SECONDS if self._has_diverged else RECONNECTION_DELAY_SECONDS
+                )
+                address, hello = self._server.address, self._hello
                 connection = await self._endpoint.connect(address, self._server.name, hello)
             else:
                 while self._next_connection is None:
@@ -297,40 +378,71 @@ class Failover:
             connection.close()
 
     async def _serve_link(self, link: ReplicaLink) -> None:
-        terms, ledger = self._terms, self._ledger
-        own = standby.ReplicaState(
-            terms.get_newest_number(),
-            ledger.get_rewind_count(),
-            ledger.record_count,
-            terms.is_alone,
-            terms.term.is_candidate,
-            terms.term.was_elected,
-            terms.is_active,
-        )
-        link.connection.send(own)
-        other = await link.receive_message(standby.ReplicaState)
-        number = max(own.term_number, other.term_number) + 1
-        if outranks_replica(own, other, self._options.replica_index):
-            request = await link.receive_message(standby.FollowRequest)
-            terms.begin_term(number)
-            self._apply_terms()
-            work = self._sender.serve_standby(link, request)
-        elif ledger.record_count != own.record_count:
-            raise SessionError("This coordinator has confirmed a record since it sent its state.")
+        async with self._term_lock:
+            other = await self._begin_link(link)
+        if other is None:
+            return
+        if isinstance(follower := self._role, LogFollower):
+            work = follower.follow_log(link, self._join_term)
         else:
-            try:
-                terms.follow_replica(number)
-            finally:
-                self._apply_terms()
-            set_standby_marker(self._options.state_directory, True)
-            self._monitor.set_state("recovering", [self._server.name])
-            work = self._follow_log(link)
-        await run_first(work, self._changes.wait_until(terms.is_term_obsolete))
+            work = self._sender.serve_standby(link, other.chain)
+        is_obsolete = self._changes.wait_until(self._terms.is_term_obsolete)
+        answers = link.answer_requests(self._reader)
+        await run_first(work, answers, is_obsolete, link.connection.wait_closed())
 
-    async def _follow_log(self, link: ReplicaLink) -> None:
-        def join_term() -> None:
-            self._terms.join_term()
-            self._monitor.set_state("standby")
+    async def _begin_link(self, link: ReplicaLink) -> standby.ReplicaState | None:
+        """Enter a common term and return the other's state, unless the chains have diverged."""
+        replica_index = self._options.replica_index
+        link.connection.send(own := self._terms.create_state(self._get_position()))
+        other: standby.ReplicaState = await link.wait_while_open(
+            link.receive_message(standby.ReplicaState)
+        )
+        if outranks_replica(own, other, replica_index):
+            comparison = standby.ChainComparison(await self._has_prefix(own.chain, other.chain))
+            link.connection.send(comparison)
+        else:
+            comparison = await link.wait_while_open(link.receive_message(standby.ChainComparison))
+        action = choose_link_action(own, other, replica_index, comparison.is_prefix)
+        if action == "exit":
+            raise HaltError(f"The other coordinator is active, and {DIVERGENCE_DETAIL}.")
+        if action == "refuse" and not self._has_diverged:
+            self._monitor.record_event("warning", reason=DIVERGENCE_DETAIL)
+        self._has_diverged = action == "refuse"
+        if self._has_diverged:
+            return None
+        term = create_link_term(own, other, is_leader=action == "lead")
+        if action == "lead":
+            await self._adopt_follower(link, other)
+            await self._change_term(term, is_linked=True)
+            return other
+        if self._ledger.record_count != own.chain.record_count:
+            raise SessionError("This coordinator has confirmed a record since it sent its state.")
+        await self._change_term(term, is_linked=True)
+        if action == "discard":
+            raise ObsoleteChainError("the standby has records that a rewind has discarded")
+        set_standby_marker(self._options.state_directory, True)
+        self._monitor.set_state("recovering", [self._server.name])
+        outcome, plan = self._role.get_outcome(), self._final_plan.stored_plan
+        link.connection.send(standby.FollowRequest(self._ledger.head_hash, outcome, plan))
+        return other
 
-        if isinstance(self._role, LogFollower):
-            await self._role.follow_log(link, join_term)
+    async def _has_prefix(self, own: standby.ChainPosition, other: standby.ChainPosition) -> bool:
+        if own.setup_hash and other.setup_hash not in (b"", own.setup_hash):
+            return False
+        return await self._reader.has_prefix(other.record_count, other.head_hash)
+
+    async def _adopt_follower(self, link: ReplicaLink, other: standby.ReplicaState) -> None:
+        """A failed check, an end or a final plan counts at whichever coordinator has it."""
+        request = await link.wait_while_open(link.receive_message(standby.FollowRequest))
+        if request.head_hash != other.chain.head_hash:
+            raise SessionError("The other coordinator has confirmed a record since its state.")
+        self._role.adopt_outcome(request.outcome)
+        plan, own_plan = request.final_plan, self._final_plan.stored_plan
+        is_newer = plan is not None and (own_plan is None or own_plan.step < plan.step)
+        if plan is not None and is_newer and isinstance(self._role, LogFollower):
+            await self._role.store_plan(plan)
+
+    async def _join_term(self) -> None:
+        self._terms.join_term()
+        await self._store_term(self._terms.term)
+        self._monitor.set_state("standby")

@@ -1,29 +1,29 @@
 """The standby's side of the copy from its server's active coordinator."""
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
+from functools import partial
 
+from duotrain.commit.chain import Entry
 from duotrain.commit.ledger import Ledger
+from duotrain.commit.persistence.payload_store import MAX_STAGED_PAYLOAD_COUNT
 from duotrain.commit.replication.copier import ChainWriter
-from duotrain.commit.replication.messages import ChainPayloadRequest
+from duotrain.commit.replication.session import check_stored_records
 from duotrain.commit.replication.synchronization import PAYLOAD_WINDOW_COUNT
 from duotrain.config.job_file import get_job_hash
 from duotrain.coordinator.final_plan import FINAL_PLAN_FILE_NAME, FinalPlanStore
 from duotrain.coordinator.metrics_store import MetricsStore
 from duotrain.coordinator.standby.replica_link import ReplicaLink, create_unexpected_message_error
-from duotrain.errors import DiskFullError, DuotrainError
+from duotrain.coordinator.standby.takeover_timer import RETRY_SECONDS
+from duotrain.errors import DiskFullError
 from duotrain.monitoring.monitor import Monitor
 from duotrain.protocol import standby_messages as standby
-from duotrain.protocol.messages import FinalPlan, RunEnded
+from duotrain.protocol.messages import FinalPlan
 from duotrain.runtime.failed_checks import FailedCheckFile
 from duotrain.runtime.options import NodeOptions
 from duotrain.runtime.run_end import RunEndFile
-from duotrain.system.concurrency import discard_futures, run_all
+from duotrain.system.concurrency import discard_futures, run_all, run_first, run_window
 from duotrain.training.schedule import get_stop_step
-
-
-class ObsoleteChainError(DuotrainError):
-    """The standby must set its chain aside and copy the active coordinator's, as after a rewind."""
 
 
 class LogFollower:
@@ -51,6 +51,9 @@ class LogFollower:
         self._run_end = run_end if is_valid else None
         if run_end is not None and self.has_ended:  # No further batch may report the step.
             monitor.record_commit(run_end.step)
+        self._stop_step = stop_step
+        if self.has_release:  # This process may exit before the background check is done.
+            ledger.request_full_check()
 
     @property
     def has_ended(self) -> bool:
@@ -60,26 +63,58 @@ class LogFollower:
     def has_final_record(self) -> bool:
         return self.has_ended and self._run_end is not None and self._run_end.is_final
 
-    async def follow_log(self, link: ReplicaLink, on_admission: Callable[[], None]) -> None:
-        """Run until cancelled."""
+    @property
+    def has_release(self) -> bool:
+        """Whether the newest record is the export with which this process would end the run."""
+        head = self._ledger.head
+        is_export = head is not None and (head.kind, head.step) == ("export", self._stop_step)
+        return is_export or self.has_ended
+
+    def get_outcome(self) -> standby.RunOutcome:
+        run_end = self._run_end if self.has_ended else None
+        return standby.RunOutcome(self._failed_checks.find_own_failure(), run_end)
+
+    def adopt_outcome(self, outcome: standby.RunOutcome) -> None:
+        """As at the active coordinator, the helper stores only a final end."""
+        if outcome.failed_check is not None:
+            self._failed_checks.record_failure(*outcome.failed_check)
+        if (run_end := outcome.run_end) is not None:
+            self._run_end = run_end
+            if run_end.is_final or self._is_orchestrator:
+                self._end_file.store(run_end)
+
+    async def store_plan(self, plan: FinalPlan) -> None:
+        if not await self._final_plan.store_plan(plan):
+            raise DiskFullError(f"The disk has no space for {FINAL_PLAN_FILE_NAME}.")
+
+    async def follow_log(
+        self, link: ReplicaLink, on_admission: Callable[[], Awaitable[None]]
+    ) -> None:
+        """Run until cancelled. Raise SessionError on damage, which the next call repairs."""
         writer = self._ledger.create_writer()
-        if (position := await writer.begin_copy()) is None:
-            raise ObsoleteChainError("the standby's chain is damaged or incomplete")
-        link.connection.send(standby.FollowRequest(*position))
+        await writer.begin_copy(partial(_fetch_entries, link))
+        check = check_stored_records(writer.check_next_entries)
+        await run_first(self._receive_log(link, writer, on_admission), check)
+
+    async def _receive_log(
+        self, link: ReplicaLink, writer: ChainWriter, on_admission: Callable[[], Awaitable[None]]
+    ) -> None:
+        abandoned_flags: dict[int, asyncio.Event] = {}
         stagings: list[asyncio.Future[bytes]] = []
         try:
             while True:
                 message, payload = await link.inbox.get()
                 match message:
-                    case standby.StagedPayload():
-                        stagings.append(self._ledger.stage(payload))
+                    case standby.StagedPayload(number, abandoned_numbers):
+                        for index in abandoned_flags.keys() & abandoned_numbers:
+                            abandoned_flags[index].set()
+                        abandoned_flags.pop(number - MAX_STAGED_PAYLOAD_COUNT, None)
+                        abandoned_flags[number] = flag = asyncio.Event()
+                        stagings.append(self._ledger.stage(payload, flag.is_set))
                     case standby.MetricsFile(index):
                         self._metrics.store_file(index, payload.tobytes())
                     case FinalPlan():
-                        if not await self._final_plan.store_plan(message):
-                            raise DiskFullError(
-                                f"The disk has no space for {FINAL_PLAN_FILE_NAME}."
-                            )
+                        await self.store_plan(message)
                         link.connection.send(standby.PlanStored())
                     case standby.RecordBatch(size_bytes):
                         await run_all(stagings)
@@ -88,7 +123,7 @@ class LogFollower:
                         is_stored = await self._store_batch(link, writer, message, encoded)
                         link.connection.send(standby.BatchResult(is_stored))
                     case standby.StandbyAdmitted():
-                        on_admission()
+                        await on_admission()
                     case _:
                         raise create_unexpected_message_error(message)
         finally:
@@ -104,28 +139,28 @@ class LogFollower:
         if (head := self._ledger.head) is not None:
             self._monitor.record_commit(head.step)
             self._monitor.record_head(head.index)
-        if batch.failed_check is not None:
-            self._failed_checks.record_failure(*batch.failed_check)
-        self._store_run_end(batch.run_end)
+        self.adopt_outcome(batch.outcome)
         return True
 
-    def _store_run_end(self, run_end: RunEnded | None) -> None:
-        """As at the active coordinator, the helper stores only a final end."""
-        self._run_end = run_end or self._run_end
-        if run_end is not None and (run_end.is_final or self._is_orchestrator):
-            self._end_file.store(run_end)
+
+async def _fetch_entries(link: ReplicaLink, start_index: int) -> list[Entry]:
+    """If the active coordinator lacks the record too, it copies it from the other server."""
+    while not (entries := await link.fetch_entries(start_index)):
+        await asyncio.sleep(RETRY_SECONDS)
+    return entries
 
 
 async def _fetch_payloads(link: ReplicaLink, writer: ChainWriter, digests: list[bytes]) -> bool:
     """Store those that the active coordinator still has, and return whether it had all."""
     is_complete = True
-    for offset in range(0, len(digests), PAYLOAD_WINDOW_COUNT):
-        window = digests[offset : offset + PAYLOAD_WINDOW_COUNT]
-        for digest in window:
-            link.connection.send(ChainPayloadRequest(digest))
-        for digest in window:
-            reply, payload = await link.payload_messages.get()
-            is_complete &= reply.is_available
-            if reply.is_available:
-                await writer.import_payload(digest, payload)
+
+    async def fetch_payload(index: int) -> None:
+        nonlocal is_complete
+        if (payload := await link.fetch_payload(digests[index])) is None:
+            is_complete = False
+        else:
+            await writer.import_payload(digests[index], payload)
+
+    if digests:
+        await run_window(fetch_payload, len(digests), PAYLOAD_WINDOW_COUNT)
     return is_complete

@@ -13,29 +13,25 @@ from typing import NamedTuple
 from duotrain.commit.chain import Entry, get_head_hash
 from duotrain.commit.errors import SessionError
 from duotrain.commit.ledger import Ledger
+from duotrain.commit.persistence.payload_store import MAX_STAGED_PAYLOAD_COUNT
 from duotrain.commit.persistence.spool import encode_entries, pad_to_words
 from duotrain.commit.record import EMPTY_CHAIN_HASH
-from duotrain.commit.replication.messages import ChainPayload
 from duotrain.coordinator.final_plan import FinalPlanStore
 from duotrain.coordinator.metrics_store import MetricsStore
 from duotrain.coordinator.standby.replica_link import ReplicaLink
+from duotrain.coordinator.standby.takeover_timer import RETRY_SECONDS
 from duotrain.coordinator.standby.terms import TermMachine
 from duotrain.protocol import standby_messages as standby
-from duotrain.protocol.messages import FailedCheck, FinalPlan, RunEnded
+from duotrain.protocol.messages import FinalPlan
+from duotrain.protocol.standby_messages import RunOutcome
 from duotrain.ring.types import Words
-from duotrain.system.concurrency import Notifier, run_first
+from duotrain.system.concurrency import Notifier
 
 MAX_ADMISSION_LAG_COUNT = 8
 """Commits wait for the copy of the last records before an admission."""
-RETRY_SECONDS = 0.5
+MAX_QUEUED_BYTES = 2**26
+"""Above this, no staged payload is sent. The standby fetches it once a record names it."""
 FLUSH_TIMEOUT_SECONDS = 1.0
-
-
-class RunOutcome(NamedTuple):
-    """The state beside the chain that the active coordinator's successor needs."""
-
-    failed_check: tuple[FailedCheck, str] | None = None
-    run_end: RunEnded | None = None
 
 
 class _Snapshot(NamedTuple):
@@ -72,10 +68,34 @@ class LogSender:
         self._copied_plan: FinalPlan | None = None
         self._next_index, self._sent_hash = 0, EMPTY_CHAIN_HASH
         self._is_synchronous = False
+        self.is_blocked = False
+        """The newest copy lacked a record or a payload."""
+        self._repair_record_count: int | None = None
+        self._payload_count = 0
+        self._abandonment_checks: dict[int, Callable[[], bool]] = {}
 
-    def send_payload(self, payload: Words) -> None:
-        if self._link is not None and self._is_synchronous:
-            self._link.connection.send(standby.StagedPayload(), payload)
+    def send_payload(self, payload: Words, is_abandoned: Callable[[], bool]) -> None:
+        if self._link is None or not self._is_synchronous:
+            return
+        if (connection := self._link.connection).queued_bytes <= MAX_QUEUED_BYTES:
+            checks, number = self._abandonment_checks, self._payload_count
+            abandoned_numbers = [index for index, check in checks.items() if check()]
+            connection.send(standby.StagedPayload(number, abandoned_numbers), payload)
+            checks.pop(number - MAX_STAGED_PAYLOAD_COUNT, None)
+            checks[number], self._payload_count = is_abandoned, number + 1
+
+    async def probe_standby(self) -> None:
+        if not self._terms.admit_loss_report() or self._link is None:
+            raise SessionError(
+                "A record is missing or corrupt, and this server's other coordinator may have it."
+            )
+        await self._link.probe_replica()
+
+    async def fetch_entries(self, start_index: int) -> list[Entry]:
+        return [] if self._link is None else await self._link.fetch_entries(start_index)
+
+    async def fetch_payload(self, digest: bytes) -> Words | None:
+        return None if self._link is None else await self._link.fetch_payload(digest)
 
     async def replicate_entry(self, entry: Entry | None) -> None:
         def is_replicated() -> bool:
@@ -98,36 +118,40 @@ class LogSender:
     def _is_plan_copied(self) -> bool:
         return self._copied_plan == self._final_plan.stored_plan
 
-    async def flush_state(self, timeout_seconds: float = FLUSH_TIMEOUT_SECONDS) -> None:
+    async def flush_state(self) -> None:
         self._changes.notify()
         await self._changes.wait_with_timeout(
-            lambda: self._link is None or self._is_stored(), timeout_seconds
+            lambda: self._link is None or self.is_stored(), FLUSH_TIMEOUT_SECONDS
         )
 
-    async def serve_standby(self, link: ReplicaLink, request: standby.FollowRequest) -> None:
+    async def serve_standby(self, link: ReplicaLink, chain: standby.ChainPosition) -> None:
         """Run until cancelled. Raise SessionError if the admitted standby cannot be supplied."""
         self._link, self._stored, self._copied_plan = link, None, None
-        self._next_index, self._sent_hash = request.record_count, request.head_hash
+        self._next_index, self._sent_hash = chain.record_count, chain.head_hash
         try:
-            await run_first(self._send_records(link), self._answer_requests(link))
+            await self._send_records(link)
         finally:
             self._link, self._is_synchronous = None, False
+            self._abandonment_checks.clear()
+            self._reader.unpin_payloads()
             self._changes.notify()
 
     async def _send_records(self, link: ReplicaLink) -> None:
         while not await self._catch_up(link):
-            self._is_synchronous = False
+            self._is_synchronous, self.is_blocked = False, True
             self._changes.notify()
+            self._request_repair()
             await asyncio.sleep(RETRY_SECONDS)
+        self._reader.unpin_payloads()
         await self._send_plan(link)
         self._terms.admit_standby()
         link.connection.send(standby.StandbyAdmitted())
         while True:
             await self._changes.wait_until(
-                lambda: not (self._is_plan_copied() and self._is_stored())
+                lambda: not (self._is_plan_copied() and self.is_stored())
             )
             await self._send_plan(link)
-            if not (self._is_stored() or await self._send_snapshot(link)):
+            if not (self.is_stored() or await self._send_snapshot(link, self._create_snapshot())):
                 raise SessionError("The standby needs a record or a payload that is unavailable.")
 
     async def _send_plan(self, link: ReplicaLink) -> None:
@@ -138,45 +162,53 @@ class LogSender:
             self._changes.notify()
 
     async def _catch_up(self, link: ReplicaLink) -> bool:
-        """Each step replaces the server state, so only a copy that blocks commits must succeed."""
+        """The standby stores each round, so commits wait only for the records of the last one."""
         previous_lag = math.inf
         while True:
-            if await self._send_snapshot(link) is None:
+            snapshot = _Snapshot(*await self._reader.pin_payloads(), self._get_outcome())
+            if not await self._send_snapshot(link, snapshot):
                 return False
-            lag = self._ledger.record_count - self._next_index
+            self.is_blocked, lag = False, self._ledger.record_count - self._next_index
             if not MAX_ADMISSION_LAG_COUNT < lag < previous_lag:
                 self._is_synchronous = True
-                return bool(await self._send_snapshot(link))
+                return await self._send_snapshot(link, self._create_snapshot())
             previous_lag = lag
+
+    def _request_repair(self) -> None:
+        """The next session copies what is corrupt. One that has committed nothing may be at it."""
+        ledger = self._ledger
+        is_new = self._repair_record_count != ledger.record_count
+        if is_new and not ledger.get_uncopied_record_count():
+            self._repair_record_count = ledger.record_count
+            ledger.close_session()
 
     def _create_snapshot(self) -> _Snapshot:
         prune_index = self._ledger.prune_index
         entry = self._reader.get_newest_entry(self._confirmable)
         return _Snapshot(prune_index, entry, self._get_outcome())
 
-    def _is_stored(self) -> bool:
+    def is_stored(self) -> bool:
         stored = self._stored
         return stored is not None and stored.get_key() == self._create_snapshot().get_key()
 
-    async def _send_snapshot(self, link: ReplicaLink) -> bool | None:
-        """Return whether the standby has stored it, or None if a record is unavailable."""
-        prune_index, last, outcome = snapshot = self._create_snapshot()
+    async def _send_snapshot(self, link: ReplicaLink, snapshot: _Snapshot) -> bool:
+        """Return whether the standby has stored it, which needs every record and payload."""
+        prune_index, last, outcome = snapshot
         stop_index = 0 if last is None else last.header.index + 1
         while True:
             entries: list[Entry] = []
             parent_hash = get_head_hash(last)
             if last is not None and self._next_index < stop_index:
                 if not (entries := await self._reader.read_entries(self._next_index, last)):
-                    return None
+                    return False
                 parent_hash = entries[0].header.parent_hash
             if parent_hash != self._sent_hash:
-                link.connection.send(standby.ChainDiverged())
                 raise SessionError("The standby has records that are not in this chain.")
             for entry in entries:
                 await self._send_metrics(link, entry)
                 self._next_index, self._sent_hash = entry.header.index + 1, entry.record_hash
             encoded, is_last = encode_entries(entries), self._next_index == stop_index
-            batch = standby.RecordBatch(len(encoded), is_last, prune_index, *outcome)
+            batch = standby.RecordBatch(len(encoded), is_last, prune_index, outcome)
             link.connection.send(batch, pad_to_words(encoded))
             result = await link.receive_message(standby.BatchResult)
             if result.is_stored:
@@ -189,10 +221,3 @@ class LogSender:
         index = entry.header.index
         if entry.header.kind == "validation" and (content := await self._metrics.read_file(index)):
             link.connection.send(standby.MetricsFile(index), pad_to_words(content))
-
-    async def _answer_requests(self, link: ReplicaLink) -> None:
-        while True:
-            request, _ = await link.payload_messages.get()
-            payload = await self._reader.read_payload(request.digest)
-            arrays = () if payload is None else (payload,)
-            link.connection.send(ChainPayload(request.digest, payload is not None), *arrays)

@@ -15,6 +15,8 @@ STARTUP_DELAY_SECONDS = 1.0
 """Two coordinators that start together connect in this time, and then need no votes."""
 NEW_STANDBY_DELAY_SECONDS = 5.0
 DISK_FAULT_SECONDS = 1.0
+RETRY_SECONDS = 0.5
+"""The delay after a refused link, and after a copy that lacked a record or a payload."""
 
 
 class TakeoverTimer:

@@ -1,20 +1,30 @@
-"""Decides which of one server's two coordinators is active. The other server has no say.
+"""Decides which of one server's two coordinators is active, without I/O. The other server has no
+say. silo/vote_rules.py has the voters' half.
 
 A *candidate* of a term has every record that its server has confirmed. That stays true because
 the active coordinator confirms a record only once its standby holds it, unless it is *alone*:
 certain that the other coordinator cannot become active. There are two ways to be alone.
 
-- The two are connected. The one with the shorter chain durably leaves every earlier term, and the
+- The two are *linked*. The one with the shorter chain durably leaves every earlier term, and the
   other begins the next. It is alone until it admits its standby as a second candidate.
-- They are not connected, and a majority of the banks has elected it. A bank votes once per term.
+- They are not linked, and a majority of the banks has elected it. A bank votes once per term.
 
-No rule depends on a clock. journal/standby-coordinators.md has the argument.
+Disks can be lost or restored, so three further rules limit the harm of a wrong election.
+
+- Two chains of which neither is a prefix of the other form no link, unless a rewind separates them.
+- A coordinator that is neither linked nor alone accepts no client.
+- Only a linked coordinator reports that a record is lost. Any other resigns until it is linked.
+
+No rule depends on a clock. tests/simulation/election_model.py explores every schedule of a bounded
+model, and journal/election-rules.md has the argument.
 """
 
 from collections.abc import Callable
-from typing import NamedTuple
+from typing import Literal, NamedTuple
 
-from duotrain.protocol.standby_messages import ReplicaState, Vote
+from duotrain.protocol.standby_messages import ChainPosition, CoordinatorRole, ReplicaState, Vote
+
+LinkAction = Literal["lead", "follow", "discard", "refuse", "exit"]
 
 
 class StoredTerm(NamedTuple):
@@ -33,96 +43,153 @@ def outranks_replica(own: ReplicaState, other: ReplicaState, replica_index: int)
 
     def get_rank(state: ReplicaState, index: int) -> tuple[int, ...]:
         flags = state.is_alone, state.is_candidate, state.was_elected, state.is_active
-        return state.rewind_count, state.record_count, *flags, -index
+        return state.chain.rewind_count, state.chain.record_count, *flags, -index
 
     return get_rank(own, replica_index) > get_rank(other, 1 - replica_index)
 
 
-class TermMachine:
-    """store_term makes a term durable. If it raises, the coordinator gains no right."""
+def choose_link_action(
+    own: ReplicaState, other: ReplicaState, replica_index: int, is_prefix: bool
+) -> LinkAction:
+    """Return what a coordinator does when it meets the other.
 
-    def __init__(
-        self,
-        replica_index: int,
-        silo_count: int,
-        term: StoredTerm,
-        store_term: Callable[[StoredTerm], None],
-    ) -> None:
+    is_prefix tells whether the lower-ranked chain is a prefix of the higher-ranked one. "discard"
+    sets the own chain aside. "refuse" and "exit" form no link, and leave both chains as they are.
+    """
+    if not is_prefix and own.chain.rewind_count == other.chain.rewind_count:
+        return "exit" if other.is_alone else "refuse"
+    if outranks_replica(own, other, replica_index):
+        return "lead"
+    return "follow" if is_prefix else "discard"
+
+
+def create_link_term(own: ReplicaState, other: ReplicaState, is_leader: bool) -> StoredTerm:
+    """The leader may store its term only after the follower has."""
+    return StoredTerm(max(own.term_number, other.term_number) + 1, is_candidate=is_leader)
+
+
+class TermMachine:
+    """The owner passes a term to `enter_term` only once it is durable. Before it stores one in
+    which this coordinator is no candidate, it calls `deactivate`."""
+
+    def __init__(self, replica_index: int, silo_count: int, term: StoredTerm) -> None:
         self.term = term
         self.votes: dict[int, Vote] = {}
         """The newest of each silo index."""
-        self.is_active = self.is_alone = self.is_elected = False
+        self.is_active = self.is_alone = self.is_elected = self.is_linked = False
+        self.has_resigned = False
         self.end_hash: bytes | None = None
-        """The run's final record, once this coordinator is active only to announce the end."""
+        """The run's last record, once this coordinator is active only to announce the end."""
         self._replica_index = replica_index
         self._silo_count = silo_count
-        self._store_term = store_term
+        self._responsive_indexes: frozenset[int] = frozenset()
+        """The silos from which a vote has arrived since the loss of the link."""
 
     @property
     def needs_votes(self) -> bool:
-        """Whether this coordinator should ask for votes once it has lost the other."""
-        return self.term.is_candidate and not self.is_alone
+        return self.term.is_candidate and not (self.is_alone or self.is_linked or self.has_resigned)
 
-    def get_newest_number(self) -> int:
+    @property
+    def accepts_clients(self) -> bool:
+        return self.is_active and (self.is_alone or self.is_linked or self.end_hash is not None)
+
+    def create_state(self, chain: ChainPosition) -> ReplicaState:
         """The banks remember a term that both coordinators have lost with their disks."""
         numbers = {vote.term_number for vote in self.votes.values()}
-        return max([self.term.number, *filter(self._has_majority_reached, numbers)])
+        number = max([self.term.number, *filter(self._has_majority_reached, numbers)])
+        term = self.term
+        return ReplicaState(
+            number, chain, self.is_alone, term.is_candidate, term.was_elected, self.is_active
+        )
+
+    def create_role(self, chain: ChainPosition, may_ask_for_votes: bool) -> CoordinatorRole:
+        """A bank answers each role with its vote. A coordinator that gets no majority of those
+        answers asks for no votes, because it would win an election and never learn of it."""
+        is_heard = self._is_majority(self._responsive_indexes)
+        is_asking = may_ask_for_votes and self.needs_votes and is_heard
+        return CoordinatorRole(
+            self._replica_index,
+            self.term.number if self.term.is_candidate else 0,
+            self.accepts_clients,
+            self.is_elected,
+            chain.record_count + chain.has_pending_record if is_asking else None,
+            record_count=chain.record_count if self.is_alone or self.is_linked else None,
+            is_alone=self.is_alone,
+            setup_hash=chain.setup_hash,
+        )
 
     def is_term_obsolete(self) -> bool:
-        """Return whether the connected coordinators could hold no election in their term."""
+        """Return whether the linked coordinators could hold no election in their term."""
         number = self.term.number
         return self._has_majority(
             lambda vote: vote.term_number >= number and vote != Vote(number, None)
         )
 
-    def follow_replica(self, number: int) -> None:
-        self.is_active = self.is_alone = self.is_elected = False
-        self._set_term(StoredTerm(number, is_candidate=False))
+    def record_vote(self, silo_index: int, vote: Vote) -> None:
+        self.votes[silo_index] = vote
+        self._responsive_indexes |= {silo_index}
 
-    def begin_term(self, number: int) -> None:
-        """Call once the other coordinator has returned from `follow_replica(number)`."""
-        self._set_term(StoredTerm(number, is_candidate=True))
-        self.is_active, self.is_alone, self.is_elected = True, True, False
+    def count_votes(self) -> StoredTerm | None:
+        """Return the term that an election leads to, if any.
+
+        An elected coordinator that has lost its disk learns its term from the votes. One that has
+        lost the election stops being a candidate, because banks can lose their votes too.
+        """
+        if self.is_linked or self.has_resigned:
+            return None
+        number = self.term.number
+        min_number = number + (not self.term.is_candidate)
+        for vote in set(self.votes.values()):
+            is_own = vote.replica_index == self._replica_index and vote.term_number >= min_number
+            if is_own and self._has_majority(vote.__eq__):
+                term = StoredTerm(vote.term_number, is_candidate=True, was_elected=True)
+                return None if self.is_elected and term == self.term else term
+        other_vote = Vote(number, 1 - self._replica_index)
+        has_lost = self._has_majority(lambda vote: vote.term_number > number or vote == other_vote)
+        if has_lost and self.term.is_candidate and self.end_hash is None:
+            return StoredTerm(number, is_candidate=False)
+        return None
+
+    def enter_term(self, term: StoredTerm, is_linked: bool) -> None:
+        """Apply a result of `count_votes` or, with is_linked, of `create_link_term`."""
+        self.term, self.is_linked = term, is_linked
+        self.has_resigned &= not is_linked
+        self.is_active = self.is_alone = term.is_candidate and not self.has_resigned
+        self.is_elected = self.is_active and term.was_elected
+
+    def deactivate(self) -> None:
+        self.is_active = self.is_alone = self.is_elected = False
+        self.end_hash = None
 
     def admit_standby(self) -> None:
         """Call before the standby can call `join_term`."""
         self.is_alone = False
 
     def join_term(self) -> None:
-        self._set_term(StoredTerm(self.term.number, is_candidate=True))
+        """The new `term` need not be durable: without it, this coordinator has fewer rights."""
+        self.term = StoredTerm(self.term.number, is_candidate=True)
+
+    def lose_link(self) -> None:
+        self.is_linked, self._responsive_indexes = False, frozenset()
 
     def announce_end(self, end_hash: bytes) -> None:
         """The banks exit at the end, so this needs no votes. It allows no further record."""
-        self.is_active, self.end_hash = True, end_hash
+        if not self.has_resigned:
+            self.is_active, self.end_hash = True, end_hash
 
-    def count_votes(self) -> None:
-        """Call only while the two coordinators are not connected.
-
-        An elected coordinator that has lost its disk learns its term from the votes. One that has
-        lost the election stops being a candidate, because banks can lose their votes too.
-        """
-        min_number = self.term.number + (not self.term.is_candidate)
-        for vote in set(self.votes.values()):
-            is_own = vote.replica_index == self._replica_index and vote.term_number >= min_number
-            if is_own and self._has_majority(vote.__eq__):
-                self._set_term(StoredTerm(vote.term_number, is_candidate=True, was_elected=True))
-                self.is_active = self.is_alone = self.is_elected = True
-                return
-        if self.end_hash is not None:
-            return
-        number, other_vote = self.term.number, Vote(self.term.number, 1 - self._replica_index)
-        if self._has_majority(lambda vote: vote.term_number > number or vote == other_vote):
-            self.follow_replica(number)
-
-    def _set_term(self, term: StoredTerm) -> None:
-        if term != self.term:
-            self._store_term(term)
-            self.term = term
+    def admit_loss_report(self) -> bool:
+        """Return whether this server may report a record as lost, and otherwise resign."""
+        if not self.is_linked:
+            self.has_resigned = True
+            self.deactivate()
+        return self.is_linked
 
     def _has_majority_reached(self, number: int) -> bool:
         return self._has_majority(lambda vote: vote.term_number >= number)
 
     def _has_majority(self, is_counted: Callable[[Vote], object]) -> bool:
+        return self._is_majority(frozenset(i for i, vote in self.votes.items() if is_counted(vote)))
+
+    def _is_majority(self, silo_indexes: frozenset[int]) -> bool:
         """The first bank breaks a tie, so any two majorities have a bank in common."""
-        indexes = [index for index, vote in self.votes.items() if is_counted(vote)]
-        return 2 * len(indexes) + (0 in indexes) > self._silo_count
+        return 2 * len(silo_indexes) + (0 in silo_indexes) > self._silo_count

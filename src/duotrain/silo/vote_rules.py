@@ -1,0 +1,82 @@
+"""Decides a bank's votes, without I/O. coordinator/standby/terms.py has the coordinators' half.
+
+A bank cannot tell a restart from a restore, which loses its head and its votes. So each process
+*catches up* before it votes: it must hear, from either server, both coordinators while they are
+linked or one that is alone. No election that the process has missed can have replaced those. A
+record that the bank receives proves nothing, because a replaced coordinator has records too.
+"""
+
+from collections.abc import Collection
+from typing import NamedTuple
+
+from duotrain.protocol.standby_messages import CoordinatorRole, Vote
+
+
+class SeenChain(NamedTuple):
+    """What a bank's head shows. While is_rewinding, it shows nothing."""
+
+    record_count: int = 0
+    setup_hash: bytes = b""
+    is_rewinding: bool = False
+
+
+class VoteMachine:
+    """One per process, for both servers. `roles` are those of a server's connected coordinators."""
+
+    def __init__(self, has_sole_coordinator: bool) -> None:
+        self._has_sole_coordinator = has_sole_coordinator
+        """Some server has no standby, so its coordinator has every record and no chain can fork."""
+        self._min_record_counts: tuple[int, ...] | None = None
+        """What a candidate of each server must have, once this process has caught up."""
+        self._setup_hash = b""
+
+    def is_own_run(self, role: CoordinatorRole, seen: SeenChain) -> bool:
+        """A coordinator with another run's chain gets no vote, and its term does not count."""
+        setup_hash = seen.setup_hash or self._setup_hash
+        return not setup_hash or role.setup_hash in (b"", setup_hash)
+
+    def observe_roles(
+        self, server_index: int, roles: Collection[CoordinatorRole], seen: SeenChain
+    ) -> None:
+        """Call after each new role.
+
+        A paused coordinator can have been replaced while its link still seems open, so both must
+        report it. An elected one without records may be starting the run for a second time.
+        """
+        self._has_sole_coordinator |= any(role.term_number is None for role in roles)
+        roles = [r for r in roles if r.record_count is not None and self.is_own_run(r, seen)]
+        is_linked = len(roles) == 2 and len({role.term_number for role in roles}) == 1
+        for role in roles:
+            if role.is_active and (is_linked or (role.is_alone and role.record_count)):
+                # The helper confirms a record first, so the other server can have one less.
+                counts = [(role.record_count or 0) - (index != server_index) for index in range(2)]
+                self._min_record_counts = tuple(map(max, counts, self._min_record_counts or (0, 0)))
+                self._setup_hash = self._setup_hash or role.setup_hash
+
+    def choose_vote(
+        self, server_index: int, vote: Vote, roles: Collection[CoordinatorRole], seen: SeenChain
+    ) -> Vote:
+        """Return the successor of the stored `vote`. It must be durable before it is sent."""
+        roles = [role for role in roles if self.is_own_run(role, seen)]
+        number = max([vote.term_number, *(role.term_number or 0 for role in roles)])
+        if number == vote.term_number and vote.replica_index is not None:
+            return vote
+        for role in sorted(roles, key=lambda role: (not role.is_elected, role.replica_index)):
+            is_eligible = role.is_elected or self._has_every_record(server_index, role, seen)
+            if role.term_number == number and is_eligible:
+                return Vote(number, role.replica_index)
+        return Vote(number)
+
+    def _has_every_record(self, server_index: int, role: CoordinatorRole, seen: SeenChain) -> bool:
+        """Before a run's start or a rewind there is nothing to catch up with. Only replica 0 is
+        elected then, because a standby that has just been added is empty too."""
+        if (record_count := role.candidate_record_count) is None:
+            return False
+        if record_count < seen.record_count:
+            return False
+        if self._min_record_counts is not None:
+            return record_count >= self._min_record_counts[server_index]
+        if self._has_sole_coordinator:
+            return seen.is_rewinding or seen.record_count > 0 or record_count <= 1
+        is_start = seen.is_rewinding or record_count == 0
+        return is_start and role.replica_index == 0 and role.term_number == 0
