@@ -153,6 +153,7 @@ time, and [docs/](../docs) describes the product. [bugs/](bugs) has one entry pe
 - [Reloading certificates](certificate-reload.md)
 - [One address per server, and outbound proxies](proxies.md)
 - [Agents: a set of signed statements as the only state](agents.md)
+- [Final states and departed parties under agents](agent-final-states.md)
 - [Supervising a local run](local-launcher.md)
 - [Predicting steps per minute in `check`](speed-prediction.md)
 

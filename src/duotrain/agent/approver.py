@@ -1,13 +1,16 @@
 """Makes a party's decisions: by its policy, and by its operator's commands."""
 
 import logging
+import math
 import time
+from collections.abc import Iterable
 from typing import Literal, NoReturn, TypeAlias
 
 from msgspec.structs import replace
 
 from duotrain.agent.assessment import Assessment, AssessmentRequest, request_assessment
-from duotrain.agent.disclosure import PrivateRuns, describe_repetition
+from duotrain.agent.disclosure import EVALUATION_SEED, PrivateRuns
+from duotrain.agent.run_files import get_run_files
 from duotrain.agent.runs import OPEN_STATES, Proposal, Run
 from duotrain.agent.settings import Settings
 from duotrain.agent.statements import Approval, Cancellation, Rejection, Statement, sanitize_text
@@ -27,11 +30,13 @@ class Approver:
         """By run ID, why this party has not yet approved or started the run."""
         self._settings, self._store = settings, store
         self._assessments: dict[str, tuple[Assessment, float]] = {}
+        self._approval_time = 0.0
 
     async def apply_policy(self) -> NoReturn:
         """Assess one job at a time, and decide on each run for which the policy does."""
         while True:
-            runs = [run for run in self._store.index.list_runs() if run.state in OPEN_STATES]
+            all_runs = self._store.index.list_runs()
+            runs = [run for run in all_runs if run.state in OPEN_STATES or run.needs_nodes]
             self.notes = {run.id: self._decide_by_policy(run) for run in runs}
             if due_runs := list(filter(self._needs_assessment, runs)):
                 await self._assess_run(min(due_runs, key=self._get_priority))
@@ -41,16 +46,18 @@ class Approver:
     def get_assessment(self, run_id: str) -> Assessment | None:
         return self._assessments[run_id][0] if run_id in self._assessments else None
 
+    def discard_assessment(self, run_id: str) -> None:
+        """Have the run assessed again, because a file that the assessment read has changed."""
+        self._assessments.pop(run_id, None)
+        self._store.notify_change()
+
     def get_job_run(self, run: Run) -> Run | None:
         """Return the run whose job, dataset and state directories `run` uses."""
         return self._store.index.find_run(run.submission.verified_run_id or run.id)
 
     def find_disclosure_conflict(self, run: Run) -> str:
         """Return why this party's approval of `run` is void, or an empty string."""
-        own = run.proposal.approvals[self._settings.name]
-        return self._get_private_runs(run, own.private_seed).find_conflict(
-            own.is_automatic, self._settings.policy.max_private_runs
-        )
+        return self._get_private_runs().find_conflict(run.id)
 
     async def record_decision(self, decision: Decision, ids: list[str], reason: str) -> None:
         """Sign the operator's decision on all of `ids`, or raise ConfigError and sign none."""
@@ -68,16 +75,13 @@ class Approver:
         """Set an approval's `repeat_count`, unless `duotrain runs` has not shown the repetition."""
         if not isinstance(statement, Approval):
             return statement
-        key, published = (statement.run_id, statement.private_seed), self._store.index.own_approvals
-        approvals = [*published, *(each for each in unpublished if isinstance(each, Approval))]
-        repeated_ids = PrivateRuns(approvals, *key).repeated_ids
-        if repeated_ids and not PrivateRuns(published, *key).repeated_ids:
-            repetition = describe_repetition(statement.private_seed, repeated_ids[0])
+        related_runs = self._get_private_runs(unpublished).list_related_runs(statement)
+        if related_runs and not self._get_private_runs().list_related_runs(statement):
             raise ConfigError(
-                f"the private run {statement.run_id} {repetition}; to accept that, approve the "
-                "first one by itself, and then the others"
+                f"cannot approve {statement.run_id}: {next(iter(related_runs.values()))}; to "
+                "accept that, approve the first one by itself, and then the others"
             )
-        return replace(statement, repeat_count=len(repeated_ids))
+        return replace(statement, repeat_count=len(related_runs))
 
     def _find_proposal(self, proposal_id: str) -> tuple[Run, Proposal]:
         for run in self._store.index.list_runs():
@@ -95,10 +99,16 @@ class Approver:
         if decision == "cancel":
             if proposal is not run.proposal:
                 raise ConfigError(f"{proposal_id} is an amendment; reject it, or cancel its run")
+            if run.state == "cancelled":
+                return None
             if run.state in ("finished", "rejected"):
                 raise ConfigError(f"run {run.id} is {run.state}, so it cannot be cancelled")
-            cancellation = Cancellation(party=name, run_id=run.id, reason=reason)
-            return None if run.state == "cancelled" else cancellation
+            if self._has_released(run):
+                raise ConfigError(
+                    f"run {run.id} has released its model, so it cannot be cancelled; it becomes "
+                    "finished once the other parties' agents have reported"
+                )
+            return Cancellation(party=name, run_id=run.id, reason=reason)
         if decision == "reject" and name in proposal.rejections:
             return None
         if run.state in ("rejected", "cancelled") or proposal.rejections:
@@ -113,15 +123,26 @@ class Approver:
                     )
             if decision == "approve":
                 return None
-            if not proposal.is_pending:
+            if not proposal.is_pending and not (
+                run.is_fetching and proposal is run.current_proposal
+            ):
                 raise ConfigError(f"every party has approved {proposal_id}; use `duotrain cancel`")
         if decision == "reject":
             reason = reason or "rejected by the operator"
             return Rejection(party=name, run_id=run.id, proposal_id=proposal_id, reason=reason)
         assessment = self._assessments[run.id][0]
+        if run.state == "finished" and run.keeps_table(proposal):
+            assessment = Assessment()  # A fetch trains nothing, so it needs no dataset or consent.
         if problem := assessment.refusal or self._find_blocker(run, proposal, assessment):
             raise ConfigError(f"cannot approve {proposal_id}: {problem}")
         return self._create_approval(run, proposal, assessment, is_automatic=False)
+
+    def _has_released(self, run: Run) -> bool:
+        """Only this party's own evidence counts, so no other party can prevent a cancellation."""
+        files = get_run_files(self._settings.options.state_directory, run.id)
+        return not run.submission.verified_run_id and (
+            run.has_finished(self._settings.name) or files.has_ended_node(run.revision)
+        )
 
     def _decide_by_policy(self, run: Run) -> str:
         """Sign the policy's decision, or return why the run waits for this party."""
@@ -160,7 +181,7 @@ class Approver:
         """Many pending runs of another submitter delay no run that the policy could approve."""
         is_listed = run.submission.party in self._settings.policy.submitters
         assessed_at = self._assessments[run.id][1] if run.id in self._assessments else 0.0
-        return run.state != "training", assessed_at, not is_listed
+        return not (run.needs_nodes and run.assignment), assessed_at, not is_listed
 
     async def _assess_run(self, run: Run) -> None:
         settings, job_run = self._settings, self.get_job_run(run)
@@ -176,6 +197,7 @@ class Approver:
                 settings.policy,
                 str(settings.options.state_directory),
                 job_run.submission.parameters,
+                job_run.id,
             )
             assessment = await request_assessment(request) or Assessment(
                 blocker="the assessment of the job failed; see the agent's log"
@@ -186,7 +208,11 @@ class Approver:
         is_exact = proposal is run.proposal and not run.submission.verified_run_id
         difference = self._settings.describe_party_difference(run.submission, is_exact)
         job_run = self.get_job_run(run)
-        if job_run and job_run.id != run.id and job_run.state != "finished":
+        if (
+            job_run
+            and job_run.id != run.id
+            and (job_run.state != "finished" or job_run.needs_nodes)
+        ):
             return f"run {job_run.id} has not finished"
         problem = self._store.describe_synchronization(self._settings)
         return problem or difference or assessment.blocker
@@ -203,22 +229,37 @@ class Approver:
         return ""
 
     def _find_disclosure(self, run: Run, assessment: Assessment) -> str:
-        private_runs = self._get_private_runs(run, assessment.private_seed)
-        return private_runs.find_manual_reason(self._settings.policy.max_private_runs)
+        approval = self._create_approval(run, run.proposal, assessment, is_automatic=False)
+        max_run_count = self._settings.policy.max_private_runs
+        return self._get_private_runs().find_manual_reason(approval, max_run_count)
 
-    def _get_private_runs(self, run: Run, seed: int | None) -> PrivateRuns:
-        return PrivateRuns(self._store.index.own_approvals, run.id, seed)
+    def _get_private_runs(self, unpublished: Iterable[Statement] = ()) -> PrivateRuns:
+        index = self._store.index
+
+        def get_dataset(run_id: str) -> str | None:
+            return run.submission.dataset if (run := index.find_run(run_id)) else None
+
+        approvals = (each for each in unpublished if isinstance(each, Approval))
+        return PrivateRuns([*index.own_approvals, *approvals], get_dataset)
 
     def _create_approval(
         self, run: Run, proposal: Proposal, assessment: Assessment, is_automatic: bool
     ) -> Approval:
-        settings = self._settings
+        """A party's approvals have increasing times, which show what each of them knew."""
+        settings, seed = self._settings, assessment.private_seed
+        times = [self._approval_time, *(each.time for each in self._store.index.own_approvals)]
+        self._approval_time = max(time.time(), math.nextafter(max(times), math.inf))
+        is_private_training = seed not in (None, EVALUATION_SEED)
+        warm_start = assessment.warm_start if is_private_training else None
         return Approval(
             party=settings.name,
+            time=self._approval_time,
             run_id=run.id,
             proposal_id=proposal.id,
             is_automatic=is_automatic,
             slot_count=settings.policy.max_concurrent_runs,
             consents=settings.policy.list_consents() if settings.role == "silo" else (),
-            private_seed=assessment.private_seed,
+            private_seed=seed,
+            warm_start=warm_start.digest if warm_start else None,
+            max_private_runs=settings.policy.max_private_runs if is_automatic else None,
         )

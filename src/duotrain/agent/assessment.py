@@ -40,6 +40,15 @@ class AssessmentRequest(msgspec.Struct, frozen=True):
     policy: Policy
     state_directory: str
     parameters: dict[str, str] = {}
+    run_id: str = ""
+
+
+class WarmStart(msgspec.Struct, frozen=True):
+    """A model file with the digest that a job names, and the SHA-256 that its content then had."""
+
+    digest: str
+    path: str
+    file_hash: str
 
 
 class Assessment(msgspec.Struct, frozen=True):
@@ -49,14 +58,14 @@ class Assessment(msgspec.Struct, frozen=True):
         refusal: Why the policy excludes the job. Other parties read it, so it names no local path.
         blocker: What the operator must provide before the job can be approved or started.
         private_seed: The seed or EVALUATION_SEED, if the job is private and the party is a bank.
-        warm_start: The digest that the job names, and the path of that model at a bank.
+        warm_start: At a bank, the model that the job names.
         cache_name: Equal for runs whose silos can share their scanned and prepared rows.
     """
 
     refusal: str = ""
     blocker: str = ""
     private_seed: int | None = None
-    warm_start: tuple[str, str] | None = None
+    warm_start: WarmStart | None = None
     cache_name: str = ""
 
 
@@ -99,12 +108,16 @@ def assess_job(request: AssessmentRequest) -> Assessment:
         )
     except DuotrainError as error:
         return Assessment(refusal=_name_policy_keys(str(error)))
-    warm_start, blocker = None, ""
-    if (digest := job.model.warm_start) and (path := _find_model(job, digest, request)):
-        warm_start = digest, str(path)
-    elif digest:
-        subject = "the continuation file of model" if job.training.is_continuation else "the model"
-        blocker = f"no run has {subject} {digest}; add its file to models in the policy"
+    digest, blocker = job.model.warm_start, ""
+    warm_start = _find_model(job, digest, request) if digest else None
+    if digest and not warm_start:
+        blocker = f"no run has the model {digest}; add its file to models in the policy"
+        if job.training.is_continuation:
+            blocker = (
+                f"no run has the continuation file of model {digest}; add another bank's "
+                "continuation.safetensors to models in the policy, because an export has no "
+                "optimizer state"
+            )
     is_private = not release_policy.requires_consent(model) and not request.is_verification
     inputs = policy.datasets[request.dataset], request.silos, job.data, job.model.loss, digest
     cache_key = msgspec.json.encode([inputs, job.get_output_width()], order="sorted")
@@ -159,7 +172,8 @@ def _name_policy_keys(message: str) -> str:
     )
 
 
-def _find_model(job: "Job", digest: str, request: AssessmentRequest) -> Path | None:
+def _find_model(job: "Job", digest: str, request: AssessmentRequest) -> WarmStart | None:
+    """Prefer the run's own copy, and then any file that is not the output of an evaluation."""
     from duotrain.model_file import (
         CONTINUATION_FILE_NAME,
         MODEL_FILE_NAME,
@@ -176,12 +190,19 @@ def _find_model(job: "Job", digest: str, request: AssessmentRequest) -> Path | N
         for directory in sorted(runs_directory.glob(f"*/{SILO}"))
         if read_result(directory).get("model_digest") == digest
     ]
-    for path in *paths, *runs_directory.glob(f"*/{digest}"), *map(Path, request.policy.models):
+    paths += [*sorted(runs_directory.glob(f"*/{digest}")), *map(Path, request.policy.models)]
+    own_path, evaluation_output = runs_directory / request.run_id / digest, None
+    for path in own_path, *paths:
         with contextlib.suppress(DuotrainError, OSError):
-            has_digest = compute_model_digest(read_model(path).tensors) == digest
+            # The hash comes first, so a file that is replaced meanwhile fails the later copy.
+            warm_start = WarmStart(digest, str(path), hashlib.sha256(path.read_bytes()).hexdigest())
+            model = read_model(path)
+            has_digest = compute_model_digest(model.tensors) == digest
             if has_digest and (not needs_state or read_training_state(path)):
-                return path
-    return None
+                if path == own_path or not model.job.training.is_evaluation:
+                    return warm_start
+                evaluation_output = evaluation_output or warm_start
+    return evaluation_output
 
 
 def _answer_request() -> None:

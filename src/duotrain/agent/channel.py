@@ -18,15 +18,17 @@ from duotrain.net.errors import ConnectionClosed, PeerRefused
 from duotrain.net.proxies.routing import Router
 
 TIMEOUT_SECONDS = 30.0
-"""For a handshake, and for each message. Peers send an empty `Batch` while they are idle."""
+"""For a handshake, and without progress. Peers send an empty `Batch` while they are idle."""
+CHUNK_BYTES = 2**16
 MAX_BATCH_LENGTH = 64
 MAX_LINE_BYTES = (MAX_BATCH_LENGTH + 1) * MAX_SUBMISSION_BYTES
 
 
 class Inventory(msgspec.Struct, tag=True):
-    """Begins replication. `keys` is the concatenated keys of the sender's statements."""
+    """Begins replication. `keys` is a part of the concatenated keys of the sender's statements."""
 
     keys: bytes
+    is_last: bool = True
 
 
 class Batch(msgspec.Struct, tag=True):
@@ -41,9 +43,13 @@ class SubmitRequest(msgspec.Struct, tag=True):
 
 
 class SubmitReply(msgspec.Struct, tag=True):
-    """Without a `refusal`, every statement of the request is durable."""
+    """Without a `refusal`, every statement of the request is durable.
+
+    The refusal of a verification has the `silos` of the run that it names.
+    """
 
     refusal: str = ""
+    silos: tuple[str, ...] = ()
 
 
 Message: TypeAlias = Inventory | Batch | SubmitRequest | SubmitReply
@@ -56,22 +62,33 @@ class Channel:
     def __init__(
         self, member: Member, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
     ) -> None:
-        self._reader, self._writer = reader, writer
+        self._reader, self._writer, self._buffer = reader, writer, bytearray()
         tls_session = writer.get_extra_info("ssl_object")
         certificate = tls_session.getpeercert(binary_form=True) if tls_session else b""
         self.peer_name = member.names_by_certificate.get(certificate, "")
         """Empty if the certificate is not itself pinned, but was issued with a pinned one."""
 
     async def send_message(self, message: Message) -> None:
+        line = memoryview(msgspec.json.encode(message) + b"\n")
         with _translate_errors():
-            self._writer.write(msgspec.json.encode(message) + b"\n")
-            async with asyncio.timeout(TIMEOUT_SECONDS):
-                await self._writer.drain()
+            for offset in range(0, len(line), CHUNK_BYTES):
+                self._writer.write(line[offset : offset + CHUNK_BYTES])
+                async with asyncio.timeout(TIMEOUT_SECONDS):
+                    await self._writer.drain()
 
     async def receive_message(self) -> Message:
+        searched_size = 0
         with _translate_errors():
-            async with asyncio.timeout(TIMEOUT_SECONDS):
-                return _DECODER.decode(await self._reader.readuntil())
+            while (end := self._buffer.find(b"\n", searched_size)) < 0:
+                if (searched_size := len(self._buffer)) > MAX_LINE_BYTES:
+                    raise PeerRefused(f"invalid message (more than {MAX_LINE_BYTES:,} bytes)")
+                async with asyncio.timeout(TIMEOUT_SECONDS):
+                    if not (chunk := await self._reader.read(CHUNK_BYTES)):
+                        raise EOFError
+                self._buffer += chunk
+            line = bytes(self._buffer[:end])
+            del self._buffer[: end + 1]
+            return _DECODER.decode(line)
 
     def close(self) -> None:
         self._writer.close()
@@ -88,7 +105,6 @@ async def open_channel(member: Member, server_name: str) -> Channel:
             ssl=member.client_context,
             server_hostname=path.tls_name or "",
             ssl_handshake_timeout=TIMEOUT_SECONDS,
-            limit=MAX_LINE_BYTES,
         )
     channel = Channel(member, *streams)
     if channel.peer_name != server_name:
@@ -112,5 +128,5 @@ def _translate_errors() -> Iterator[None]:
             "the connection was closed; check that its agent runs, and that its consortium file "
             "has this party's certificate"
         ) from None
-    except (asyncio.LimitOverrunError, msgspec.MsgspecError, UnicodeError, RecursionError) as error:
+    except (msgspec.MsgspecError, UnicodeError, RecursionError) as error:
         raise PeerRefused(f"invalid message ({sanitize_text(str(error))})") from None

@@ -13,9 +13,9 @@ from duotrain.agent.settings import Member
 from duotrain.agent.statements import Amendment, Rewind, Submission
 from duotrain.agent.submitter import (
     check_run_id,
-    create_submission,
     create_submissions,
     send_proposals,
+    send_verification,
 )
 from duotrain.config.run_table import RunTable
 from duotrain.errors import ConfigError, DuotrainError
@@ -54,8 +54,7 @@ def submit_verification(
 ) -> str:
     """Submit the verification of a finished run. It finishes only if every bank's replay passes."""
     member = Member(Path(identity_directory), Path(consortium_path))
-    submission = create_submission(member, verified_run_id=check_run_id(run_id))
-    return send_proposals(member, [submission])[0]
+    return send_verification(member, check_run_id(run_id))
 
 
 def amend_run(
@@ -129,7 +128,10 @@ def reject_runs(run_ids: str | Iterable[str], state_directory: PathLike, reason:
 
 
 def cancel_runs(run_ids: str | Iterable[str], state_directory: PathLike, reason: str = "") -> None:
-    """End runs at every party, for good and without a release. Every party sees `reason`."""
+    """End runs at every party, for good and without a release. Every party sees `reason`.
+
+    Raise ConfigError if a release came first, or if no server's agent confirms the cancellation.
+    """
     _send_decision("cancel", run_ids, state_directory, reason)
 
 

@@ -1,6 +1,13 @@
-"""The rules on what a bank's private runs disclose together. Its approvals are the only record."""
+"""The rules on what a bank's private runs disclose together. Its approvals are the only record.
 
-from collections.abc import Iterable
+Two private runs are *related* if a submitter can choose them so that their results differ by a few
+rows. That takes equal or nearly equal initial weights: those of one seed, of one starting model, or
+of a model that another run has barely moved. The last case covers every warm start on the dataset
+of another private run.
+"""
+
+from collections import defaultdict
+from collections.abc import Callable, Iterable
 
 from duotrain.agent.statements import Approval
 
@@ -8,45 +15,87 @@ EVALUATION_SEED = -1
 """Any two evaluations can be subtracted, so all count as runs of this seed, which no job has."""
 
 
-def describe_repetition(seed: int | None, earlier_id: str) -> str:
-    """Return what a private run with `seed` discloses together with the run `earlier_id`."""
-    if seed == EVALUATION_SEED:
-        return (
-            f"follows the evaluation {earlier_id}, and the difference of their metrics could "
-            "expose the rows of this bank that only one of them has"
-        )
-    return (
-        f"repeats the seed of run {earlier_id}, and the difference of their models could expose "
-        "this bank's rows"
-    )
-
-
 class PrivateRuns:
-    """The private runs in a bank's `approvals`, apart from `run_id`, whose seed is `seed`."""
+    """The private runs in a bank's `approvals`. `get_dataset` gives None for an unknown run."""
 
-    def __init__(self, approvals: Iterable[Approval], run_id: str, seed: int | None) -> None:
-        private = [a for a in approvals if a.private_seed is not None and seed is not None]
-        self._seed = seed
-        self._others = [each for each in private if each.run_id != run_id]
-        same_seed = [each for each in private if each.private_seed == seed]
-        self._accepted_repeat_count = max((each.repeat_count for each in same_seed), default=0)
-        self.repeated_ids = list(dict.fromkeys(a.run_id for a in same_seed if a.run_id != run_id))
-        """The other runs that have `seed`."""
+    def __init__(
+        self, approvals: Iterable[Approval], get_dataset: Callable[[str], str | None]
+    ) -> None:
+        self._get_dataset = get_dataset
+        self._approvals_by_run = defaultdict[str, list[Approval]](list)
+        for approval in sorted(approvals, key=lambda each: each.time):
+            if approval.private_seed is not None:
+                self._approvals_by_run[approval.run_id].append(approval)
+        self._first_approvals = {key: each[0] for key, each in self._approvals_by_run.items()}
 
-    def find_manual_reason(self, max_run_count: int) -> str:
-        """Return why only the operator may approve the run, or an empty string."""
-        if self.repeated_ids:
-            return f"this private run {describe_repetition(self._seed, self.repeated_ids[0])}"
-        return self._describe_excess(self._others, max_run_count)
+    def list_related_runs(self, approval: Approval) -> dict[str, str]:
+        """Return, by run ID, what each other run discloses together with that of `approval`."""
+        return {
+            run_id: disclosure
+            for run_id, other in self._first_approvals.items()
+            if run_id != approval.run_id and (disclosure := self._describe_pair(approval, other))
+        }
 
-    def find_conflict(self, is_automatic: bool, max_run_count: int) -> str:
-        """Return why the run's approval is void: it was made while a server withheld another."""
-        if len(self.repeated_ids) > self._accepted_repeat_count:
-            return self.find_manual_reason(max_run_count)
-        automatic = [each for each in self._others if each.is_automatic]
-        return self._describe_excess(automatic, max_run_count) if is_automatic else ""
+    def find_manual_reason(self, approval: Approval, max_run_count: int) -> str:
+        """Return why only the operator may sign `approval`, or an empty string."""
+        for disclosure in self.list_related_runs(approval).values():
+            return disclosure
+        other_count = len(self._first_approvals.keys() - {approval.run_id})
+        is_excess = approval.private_seed is not None and other_count >= max_run_count
+        return _describe_excess(max_run_count) if is_excess else ""
 
-    def _describe_excess(self, others: list[Approval], max_run_count: int) -> str:
-        if self._seed is not None and len({each.run_id for each in others}) >= max_run_count:
-            return f"this private run exceeds max_private_runs = {max_run_count}"
+    def find_conflict(self, run_id: str) -> str:
+        """Return why the run's approval is void: one was made while a server withheld another."""
+        if (first := self._first_approvals.get(run_id)) is None:
+            return ""
+        for other_id, disclosure in self.list_related_runs(first).items():
+            if not (self._was_aware(run_id, other_id) or self._was_aware(other_id, run_id)):
+                return disclosure
+        if not all(each.is_automatic for each in self._approvals_by_run[run_id]):
+            return ""
+        automatic = [each for each in self._first_approvals.values() if each.is_automatic]
+        for earlier_count, each in enumerate(automatic):
+            limit = (first if each.max_private_runs is None else each).max_private_runs
+            if each.time >= first.time and limit is not None and earlier_count >= limit:
+                return _describe_excess(limit)
         return ""
+
+    def _was_aware(self, run_id: str, other_id: str) -> bool:
+        """Return whether an approval of `run_id` counts `other_id` among its related runs."""
+        for approval in self._approvals_by_run[run_id]:
+            earlier_ids = [
+                related_id
+                for related_id in self.list_related_runs(approval)
+                if self._first_approvals[related_id].time < approval.time
+            ]
+            if other_id in earlier_ids and approval.repeat_count >= len(earlier_ids):
+                return True
+        return False
+
+    def _describe_pair(self, approval: Approval, other: Approval) -> str:
+        seeds = approval.private_seed, other.private_seed
+        warm_starts = approval.warm_start, other.warm_start
+        datasets = {self._get_dataset(approval.run_id), self._get_dataset(other.run_id)}
+        if seeds == (EVALUATION_SEED, EVALUATION_SEED):
+            return (
+                f"this private run follows the evaluation {other.run_id}, and the difference of "
+                "their metrics could expose the rows of this bank that only one of them has"
+            )
+        if None in seeds or EVALUATION_SEED in seeds:
+            return ""
+        if seeds[0] == seeds[1]:
+            relation = f"repeats the seed of run {other.run_id}"
+        elif warm_starts[0] and warm_starts[0] == warm_starts[1]:
+            relation = f"starts from the same model as run {other.run_id}"
+        elif any(warm_starts) and (len(datasets) == 1 or None in datasets):
+            relation = f"has the dataset of run {other.run_id}, one of the two is a warm start"
+        else:
+            return ""
+        return (
+            f"this private run {relation}, and the difference of their models could expose this "
+            "bank's rows"
+        )
+
+
+def _describe_excess(max_run_count: int) -> str:
+    return f"this private run exceeds max_private_runs = {max_run_count}"

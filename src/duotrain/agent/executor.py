@@ -4,13 +4,15 @@ import logging
 import os
 import subprocess
 import time
+from typing import Any
 
 from duotrain.agent import runner
 from duotrain.agent.approver import Approver
 from duotrain.agent.assessment import Assessment
 from duotrain.agent.launch_plan import (
+    AMENDED_LINGER_SECONDS,
+    ChangedModelError,
     create_launch,
-    list_node_names,
     write_run_consortium,
     write_run_inputs,
 )
@@ -21,12 +23,14 @@ from duotrain.agent.run_files import (
     RunnerResult,
     acquire_lock,
     get_run_files,
+    read_node_result,
     write_json_file,
 )
+from duotrain.agent.run_list import list_released_steps
 from duotrain.agent.runs import OPEN_STATES, Run, get_slot_holders
 from duotrain.agent.settings import Settings
-from duotrain.agent.slots import STANDBY
-from duotrain.agent.statements import Outcome, sanitize_text
+from duotrain.agent.slots import SILO, STANDBY
+from duotrain.agent.statements import Outcome, OutcomeState, sanitize_text
 from duotrain.agent.store import StatementStore
 from duotrain.errors import DuotrainError
 from duotrain.storage.atomic_file import PRIVATE_DIRECTORY_MODE, create_directory
@@ -50,6 +54,8 @@ class Executor:
         self._stop_times: dict[str, float] = {}
         self._start_times: dict[str, float] = {}
         self._current_consortium_ids: set[str] = set()
+        self._fetch_times: dict[tuple[str, int], float] = {}
+        self._checked_stop_ids: set[str] = set()
         runs_directory = settings.options.state_directory / RUNS_DIRECTORY_NAME
         self.running_ids = {p.name for p in runs_directory.glob("*") if RunFiles(p).has_runner()}
 
@@ -71,12 +77,22 @@ class Executor:
                 self._occupied_slots[run_id] = launch.slot
                 if run:  # Otherwise the audit log has not caught up.
                     self._check_runner(run, launch, slots.get(run_id))
-        for slot, run in get_slot_holders(index.list_runs()).items():
-            if run.id not in self.running_ids and slot not in self._occupied_slots.values():
-                try:
-                    self.notes[run.id] = self._start_run(run, slot)
-                except (OSError, DuotrainError) as error:
-                    self.notes[run.id] = f"cannot start the nodes: {error}"
+        for run in index.list_runs():
+            if run.stops and run.id not in self.running_ids | self._checked_stop_ids:
+                self._report_stop(run)
+        # Every party starts the earliest assignments first, so no two wait for each other.
+        for rank, (slot, run) in enumerate(get_slot_holders(index.list_runs()).items()):
+            if run.id in self.running_ids or slot in self._occupied_slots.values():
+                continue
+            if rank >= (limit := self._settings.policy.max_concurrent_runs):
+                self.notes[run.id] = f"it waits for this party's max_concurrent_runs = {limit}"
+                continue
+            try:
+                self.notes[run.id] = self._start_run(run, slot)
+            except (OSError, DuotrainError) as error:
+                self.notes[run.id] = f"cannot start the nodes: {error}"
+                if isinstance(error, ChangedModelError):
+                    self._approver.discard_assessment(run.id)
 
     def request_stop(self) -> None:
         """Stop every runner. The next agent resumes the runs."""
@@ -91,11 +107,13 @@ class Executor:
 
     def _check_runner(self, run: Run, launch: Launch, slot: int | None) -> None:
         """Missing statements alone stop no runner, because the audit log may be an old copy."""
-        if run.state == "finished":
+        if run.state == "finished" and not run.is_fetching:
             now = time.monotonic()
             must_stop = now > self._stop_times.setdefault(run.id, now + FINISH_TIMEOUT_SECONDS)
-        elif run.state in OPEN_STATES and run.revision <= launch.revision:
-            is_current = run.state == "training" and run.revision == launch.revision
+        elif (run.state in OPEN_STATES or run.is_fetching) and run.revision <= launch.revision:
+            is_current = (
+                run.needs_nodes and bool(run.assignment) and run.revision == launch.revision
+            )
             must_stop = is_current and slot != launch.slot
         else:
             must_stop = True
@@ -104,20 +122,30 @@ class Executor:
             self._get_files(run.id).request_stop()
         elif run.id not in self._current_consortium_ids and run.revision == launch.revision:
             self._current_consortium_ids.add(run.id)
-            job_run = self._approver.get_job_run(run)
-            if job_run and not self._settings.describe_party_difference(run.submission, False):
+            if difference := self._settings.describe_party_difference(run.submission, False):
+                _LOGGER.warning(
+                    "run %s keeps its parties, although %s; cancel it to end their access",
+                    run.id,
+                    difference,
+                )
+            if job_run := self._approver.get_job_run(run):
                 write_run_consortium(self._settings, run, job_run, launch.slot)
 
     def _start_run(self, run: Run, slot: int) -> str:
         """Start the runner if it is due. Return what prevents that, or an empty string."""
         settings, files = self._settings, self._get_files(run.id)
         result, job_run = self._report_result(run), self._approver.get_job_run(run)
+        if self._store.index.find_run(run.id) is not run:  # The next pass has the new outcome.
+            return ""
         if result and result.state == "failed":
             return result.reason
         if result and run.id not in self._start_times:  # The runner ended while no agent ran.
             self._start_times[run.id] = time.monotonic()
-        if run.has_finished(settings.name) and not files.job_path.exists():
+        outcome = run.outcomes.get(settings.name)
+        if outcome and outcome.state == "finished" and not files.job_path.exists():
             return ""  # The nodes' state is lost, and they must not train again.
+        if run.is_fetching and not result and self._report_stored_model(run):
+            return ""
         delay_seconds = FINISH_TIMEOUT_SECONDS if result else RESTART_DELAY_SECONDS
         if time.monotonic() < self._start_times.get(run.id, -delay_seconds) + delay_seconds:
             return ""
@@ -127,11 +155,14 @@ class Executor:
         if difference := settings.describe_party_difference(run.submission, is_exact=False):
             return difference
         assessment = self._approver.get_assessment(run.id)
-        if assessment is None or job_run is None or not list_node_names(settings, run):
+        if assessment is None or job_run is None or not (job_run is run or settings.is_primary):
             return ""
-        if refusal := assessment.refusal or self._approver.find_disclosure_conflict(run):
+        refusal = assessment.refusal or self._approver.find_disclosure_conflict(run)
+        if job_run is not run and settings.role == "silo" and not self._read_model_result(job_run):
+            refusal = f"this bank lacks the model of run {job_run.id}; `submit --amend` fetches it"
+        if refusal:
             if settings.is_primary:
-                self._publish_outcome(run, RunnerResult(run.revision, "failed", reason=refusal))
+                self._publish_outcome(run, "failed", reason=refusal)
             return refusal
         if not assessment.blocker:
             self._start_runner(run, job_run, slot, assessment)
@@ -143,9 +174,10 @@ class Executor:
         create_directory(files.path, PRIVATE_DIRECTORY_MODE)
         if (lock_descriptor := acquire_lock(files.lock_path)) is not None:
             try:
-                write_run_consortium(settings, run, job_run, slot)
+                consortium = write_run_consortium(settings, run, job_run, slot)
+                launch = create_launch(settings, run, job_run, slot, consortium)
                 write_run_inputs(settings, run, self._store.read_job(job_run.id), assessment)
-                write_json_file(files.launch_path, create_launch(settings, run, job_run, slot))
+                write_json_file(files.launch_path, launch)
                 arguments = runner.__name__, str(files.path), str(lock_descriptor)
                 with (files.path / "runner.log").open("ab") as log_file:
                     child = subprocess.Popen(
@@ -165,8 +197,8 @@ class Executor:
     def _report_result(self, run: Run) -> RunnerResult | None:
         """Publish the result of the last runner. A run continues without a spare node."""
         settings, result = self._settings, self._get_files(run.id).read_result(run.revision)
-        if result is None or settings.name in run.outcomes:
-            return result
+        if result is None:
+            return None
         if result.state == "finished":  # A standby's first coordinator may be lost for good.
             is_reported = settings.is_primary or STANDBY in settings.node_names
         else:
@@ -175,19 +207,46 @@ class Executor:
             reason = result.reason
             if reason and self._settings.role == "silo":
                 reason = "the silo failed; `duotrain runs` at this bank shows the cause"
-            self._publish_outcome(
-                run, RunnerResult(run.revision, result.state, result.step, reason)
-            )
+            self._publish_outcome(run, result.state, result.step, reason)
         return result
 
-    def _publish_outcome(self, run: Run, result: RunnerResult) -> None:
-        _LOGGER.info("run %s has %s at step %d", run.id, result.state, result.step)
+    def _read_model_result(self, run: Run) -> dict[str, Any]:
+        """Return this bank's result.json if it is that of the run's final release, or else {}."""
+        result = read_node_result((files := self._get_files(run.id)).path / SILO)
+        is_released = result.get("steps") in list_released_steps(run, files, self._settings.name)
+        return result if is_released else {}
+
+    def _report_stored_model(self, run: Run) -> bool:
+        """Return whether this bank has the model that is being fetched, and so needs no silo.
+
+        It reports that after a delay, in which its other machines can fetch the model.
+        """
+        if result := self._read_model_result(run):
+            started_at = self._fetch_times.setdefault((run.id, run.revision), time.monotonic())
+            if self._settings.is_primary and time.monotonic() > started_at + AMENDED_LINGER_SECONDS:
+                self._publish_outcome(run, "finished", result["steps"])
+        return bool(result)
+
+    def _report_stop(self, run: Run) -> None:
+        """Tell the other parties of a model that this bank received before the run's stop."""
+        self._checked_stop_ids.add(run.id)
+        step = read_node_result(self._get_files(run.id).path / SILO).get("steps")
+        if run.state != "finished" and step is not None:
+            self._publish_outcome(run, "stopped", step)
+
+    def _publish_outcome(
+        self, run: Run, state: OutcomeState, step: int = 0, reason: str = ""
+    ) -> None:
+        """A party signs one outcome per revision."""
+        if self._settings.name in run.outcomes:
+            return
+        _LOGGER.info("run %s has %s at step %d", run.id, state, step)
         outcome = Outcome(
             party=self._settings.name,
             run_id=run.id,
             revision=run.revision,
-            state=result.state,
-            step=result.step,
-            reason=sanitize_text(result.reason),
+            state=state,
+            step=step,
+            reason=sanitize_text(reason),
         )
         self._store.publish_statements(self._settings, [outcome])

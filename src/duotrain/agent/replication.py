@@ -13,7 +13,6 @@ from typing import NoReturn
 
 from duotrain.agent.channel import (
     MAX_BATCH_LENGTH,
-    MAX_LINE_BYTES,
     TIMEOUT_SECONDS,
     Batch,
     Channel,
@@ -24,10 +23,11 @@ from duotrain.agent.channel import (
 )
 from duotrain.agent.listener import serve_connections
 from duotrain.agent.settings import Settings
-from duotrain.agent.statements import InvalidStatementError, verify_statement
+from duotrain.agent.statements import InvalidStatementError, Statement, Submission, verify_statement
 from duotrain.agent.store import StatementStore
 from duotrain.config.consortium import Address
-from duotrain.net.errors import NetworkError, PeerRefused
+from duotrain.net.endpoint import PROXY_REFUSAL_BACKOFF_SECONDS
+from duotrain.net.errors import NetworkError, PeerRefused, ProxyRefused
 from duotrain.net.sockets import bind_socket
 from duotrain.system.concurrency import run_first
 
@@ -35,6 +35,7 @@ RECONNECT_DELAY_SECONDS = 0.5
 HEARTBEAT_INTERVAL_SECONDS = 5.0
 MAX_CONNECTIONS_PER_BANK = 24
 _KEY_BYTES = 16
+_KEYS_PER_INVENTORY = 2**14
 _LOGGER = logging.getLogger(__name__)
 
 
@@ -67,12 +68,15 @@ class Replicator:
                 channel = await open_channel(self._settings, server_name)
                 with contextlib.closing(channel):
                     await self._send_inventory(channel)
-                    await self._replicate(channel, await channel.receive_message(), is_client=True)
+                    keys = await self._receive_inventory(channel, await channel.receive_message())
+                    await self._replicate(channel, keys, is_client=True)
             except (NetworkError, InvalidStatementError) as error:
                 if last_problem != str(error) or server_name not in self.disconnected_servers:
                     last_problem = str(error)
                     self.disconnected_servers.add(server_name)
                     _LOGGER.warning("no connection to the agent of %s: %s", server_name, error)
+                if isinstance(error, ProxyRefused):
+                    await asyncio.sleep(PROXY_REFUSAL_BACKOFF_SECONDS)
             await asyncio.sleep(RECONNECT_DELAY_SECONDS)
 
     async def _accept_clients(self) -> NoReturn:
@@ -83,7 +87,6 @@ class Replicator:
             lambda reader, writer: self._serve_client(Channel(settings, reader, writer)),
             ssl=settings.server_context,
             ssl_handshake_timeout=TIMEOUT_SECONDS,
-            limit=MAX_LINE_BYTES,
         )
 
     async def _serve_client(self, channel: Channel) -> None:
@@ -102,10 +105,12 @@ class Replicator:
         if isinstance(message, SubmitRequest):
             await channel.send_message(self._store_submissions(channel, message))
         else:
+            peer_keys = await self._receive_inventory(channel, message)
             await self._send_inventory(channel)
-            await self._replicate(channel, message, is_client=False)
+            await self._replicate(channel, peer_keys, is_client=False)
 
     def _store_submissions(self, channel: Channel, request: SubmitRequest) -> SubmitReply:
+        silos: tuple[str, ...] = ()
         try:
             if len(request.statements) > MAX_BATCH_LENGTH:
                 raise InvalidStatementError(f"a sweep has at most {MAX_BATCH_LENGTH} runs")
@@ -114,22 +119,39 @@ class Replicator:
             for signed, statement in items:
                 is_new = signed.compute_key() not in self._store.log
                 if is_new and (refusal := self._store.find_refusal(self._settings, statement)):
+                    silos = self._list_verified_silos(statement)
                     raise InvalidStatementError(refusal)
             self._store.add_statements(items, channel.peer_name)
         except InvalidStatementError as error:
             _LOGGER.warning("refused a submission of %s: %s", channel.peer_name, error)
-            return SubmitReply(str(error))
+            return SubmitReply(str(error), silos)
         self._on_submission()
         return SubmitReply()
 
-    async def _send_inventory(self, channel: Channel) -> None:
-        await channel.send_message(Inventory(b"".join(self._store.log.keys)))
+    def _list_verified_silos(self, statement: Statement) -> tuple[str, ...]:
+        run_id = statement.verified_run_id if isinstance(statement, Submission) else None
+        run = self._store.index.find_run(run_id or "")
+        return run.submission.silos if run and statement.party in run.submission.parties else ()
 
-    async def _replicate(self, channel: Channel, inventory: object, is_client: bool) -> None:
-        if not isinstance(inventory, Inventory):
-            raise PeerRefused("it sent no inventory; check that it is a duotrain agent")
-        offsets = range(0, len(inventory.keys), _KEY_BYTES)
-        peer_keys = {inventory.keys[offset : offset + _KEY_BYTES] for offset in offsets}
+    async def _send_inventory(self, channel: Channel) -> None:
+        keys = self._store.log.keys[:]
+        for start in range(0, len(keys) + 1, _KEYS_PER_INVENTORY):
+            end = start + _KEYS_PER_INVENTORY
+            await channel.send_message(Inventory(b"".join(keys[start:end]), end > len(keys)))
+
+    async def _receive_inventory(self, channel: Channel, message: object) -> set[bytes]:
+        """Return the keys that both agents have, so that a peer cannot exhaust the memory."""
+        peer_keys = set[bytes]()
+        while isinstance(message, Inventory):
+            offsets = range(0, len(message.keys), _KEY_BYTES)
+            keys = (message.keys[offset : offset + _KEY_BYTES] for offset in offsets)
+            peer_keys.update(key for key in keys if key in self._store.log)
+            if message.is_last:
+                return peer_keys
+            message = await channel.receive_message()
+        raise PeerRefused("it sent no inventory; check that it is a duotrain agent")
+
+    async def _replicate(self, channel: Channel, peer_keys: set[bytes], is_client: bool) -> None:
         # A TaskGroup would lose a cancellation that coincides with the connection's error.
         await run_first(
             self._send_statements(channel, peer_keys),

@@ -8,10 +8,11 @@ import fcntl
 import os
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Literal, TypeVar
+from typing import Any, Literal, TypeVar
 
 import msgspec
 
+from duotrain.runtime.run_end import RUN_END_FILE_NAME
 from duotrain.storage.atomic_file import PRIVATE_MODE, open_replacement
 
 RUNS_DIRECTORY_NAME = "runs"
@@ -32,15 +33,23 @@ class Launch(msgspec.Struct, frozen=True):
     slot: int
     max_memory_bytes: int | None
     nodes: tuple[NodeCommand, ...]
+    verified_directory: str = ""
+    """In a bank's verification run, the state directory whose model the silo verifies."""
+    time: float = 0.0
+    """Unix seconds. A node's older files may be those of an earlier revision."""
 
 
 class RunnerResult(msgspec.Struct, frozen=True):
-    """`reason` stays at a bank, because a silo's error may quote a cell."""
+    """`reason` stays at a bank, because a silo's error may quote a cell.
+
+    `verified_result` is the content of the result.json whose model a verification run has passed.
+    """
 
     revision: int
     state: Literal["finished", "failed"]
     step: int = 0
     reason: str = ""
+    verified_result: dict[str, Any] = {}
 
 
 @dataclass(frozen=True)
@@ -69,6 +78,24 @@ class RunFiles:
     def lock_path(self) -> Path:
         return self.path / "runner.lock"
 
+    @property
+    def revision_path(self) -> Path:
+        return self.path / "revision.json"
+
+    def read_revision(self) -> int | None:
+        """Return the revision for which this machine last started the nodes, if that is known."""
+        return read_json_file(self.revision_path, int)
+
+    def has_ended_node(self, revision: int) -> bool:
+        """Return whether a node that was launched for `revision` has seen the final release."""
+        if (launch := self.read_launch()) is None or launch.revision != revision:
+            return False
+        for directory in (Path(node.directory) for node in launch.nodes):
+            with contextlib.suppress(OSError):
+                if (directory / RUN_END_FILE_NAME).stat().st_mtime > launch.time:
+                    return True
+        return False
+
     def read_launch(self) -> Launch | None:
         return read_json_file(self.launch_path, Launch)
 
@@ -86,6 +113,11 @@ class RunFiles:
 
 def get_run_files(state_directory: Path, run_id: str) -> RunFiles:
     return RunFiles(state_directory / RUNS_DIRECTORY_NAME / run_id)
+
+
+def read_node_result(node_directory: Path) -> dict[str, Any]:
+    """Return the content of a silo's result.json, or {} if it has none."""
+    return read_json_file(node_directory / "result.json", dict[str, Any]) or {}
 
 
 def acquire_lock(path: Path) -> int | None:

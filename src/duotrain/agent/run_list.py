@@ -5,7 +5,13 @@ from typing import Any
 
 import msgspec
 
-from duotrain.agent.run_files import get_run_files, is_locked, read_json_file
+from duotrain.agent.run_files import (
+    RunFiles,
+    get_run_files,
+    is_locked,
+    read_json_file,
+    read_node_result,
+)
 from duotrain.agent.runs import OPEN_STATES, Run, RunState
 from duotrain.agent.slots import SILO
 from duotrain.agent.statements import Amendment, Rewind
@@ -16,6 +22,7 @@ RUN_LIST_FILE_NAME = "runs.json"
 AGENT_LOCK_FILE_NAME = "agent.lock"
 ARRIVAL_TIMEOUT_SECONDS = 10.0
 """How long a command waits for a run that was confirmed a moment ago to reach this agent."""
+_FETCH_HINT = "this machine lacks the result; `duotrain submit --amend` fetches it"
 
 
 class PendingAmendment(msgspec.Struct, frozen=True):
@@ -59,12 +66,25 @@ class RunInfo(msgspec.Struct, kw_only=True):
 class RunList(msgspec.Struct):
     disconnected_servers: list[str]
     runs: list[RunInfo]
+    released_steps: dict[str, list[int]] = {}
+    """By run ID, the value of `list_released_steps`. The list of release 0.3.0 has none."""
+
+
+def list_released_steps(run: Run, files: RunFiles, party_name: str) -> list[int]:
+    """Return the steps at which this machine's result.json is that of the run's final release.
+
+    There are none if its nodes last ran before a rewind or a new release step.
+    """
+    revision = files.read_revision()
+    is_current = revision is None or revision >= run.table_revision
+    return sorted(run.list_finished_steps(party_name)) if is_current else []
 
 
 def describe_run(run: Run, state_directory: Path, node_name: str) -> RunInfo:
-    """Return what the statements say about `run`, and why its nodes failed on this machine."""
+    """Return what the statements say about `run`, and how its nodes ended on this machine."""
     submission, files = run.submission, get_run_files(state_directory, run.id)
-    result = files.read_result(run.revision) if run.state == "failed" else None
+    result = files.read_result(run.revision) if run.state in ("failed", "finished") else None
+    verified_result = result.verified_result if result and run.state == "finished" else {}
     amendments = [
         PendingAmendment(
             proposal.id,
@@ -82,6 +102,8 @@ def describe_run(run: Run, state_directory: Path, node_name: str) -> RunInfo:
         state=run.state,
         waiting_for=list(run.proposal.missing_parties) if run.state == "pending" else [],
         reason=(result and result.reason) or run.reason,
+        model_digest=verified_result.get("model_digest"),
+        validation=verified_result.get("validation") or {},
         state_dir=str((job_files.path / node_name).relative_to(state_directory)),
         submitter=submission.party,
         submitted_at=submission.time,
@@ -114,12 +136,13 @@ def read_run_list(state_directory: Path) -> RunList:
             elif info.state == status.state == "failed":
                 # Another party's outcome may have stopped the runner before it stored this cause.
                 info.reason = status.detail
-        if info.state == "finished":
-            result = read_json_file(directory / "result.json", dict[str, Any]) or {}
-            info.model_digest = result.get("model_digest")
-            info.validation = result.get("validation") or {}
-            if directory.name == SILO and not result:
-                info.reason = "this machine lacks the result; `duotrain submit --amend` fetches it"
+        if info.state == "finished" and directory.name == SILO and not info.verified_run_id:
+            result = read_node_result(directory)
+            if result.get("steps") in run_list.released_steps.get(info.id, [info.committed_step]):
+                info.model_digest = result.get("model_digest")
+                info.validation = result.get("validation") or {}
+            else:
+                info.reason = "; ".join(filter(None, [_FETCH_HINT, info.reason]))
     return run_list
 
 

@@ -10,7 +10,13 @@ from pathlib import Path
 
 import psutil
 
-from duotrain.agent.run_files import Launch, RunFiles, RunnerResult, write_json_file
+from duotrain.agent.run_files import (
+    Launch,
+    RunFiles,
+    RunnerResult,
+    read_node_result,
+    write_json_file,
+)
 from duotrain.launcher.supervisor import (
     MAX_CRASHES_WITHOUT_COMMIT,
     Node,
@@ -53,7 +59,9 @@ def supervise_run(files: RunFiles, lock_descriptor: int) -> None:
                     if node.earliest_start_time > time.monotonic():
                         node.crash_count = min(node.crash_count, MAX_CRASHES_WITHOUT_COMMIT - 2)
                 if len(supervisor.finished_parties) == len(nodes):
-                    result = RunnerResult(launch.revision, "finished", step)
+                    directory = launch.verified_directory
+                    verified_result = read_node_result(Path(directory)) if directory else {}
+                    result = RunnerResult(launch.revision, "finished", step, "", verified_result)
                 else:
                     time.sleep(POLL_INTERVAL_SECONDS)
     except NodeFailedError as error:

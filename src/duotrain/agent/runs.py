@@ -57,14 +57,25 @@ class Proposal:
 class Run:
     """One run, from its submission and the statements that name it, by statement ID.
 
-    `revision` is the number of approved amendments. Assignments and outcomes of other revisions
-    have no effect. `state` is "training" once the run has an assignment.
+    `revision` is the number of approved amendments, and `table_revision` that of the last one
+    which changed the run table. Assignments and failures of other revisions have no effect. A
+    party that has finished stays so until the table changes.
+
+    A cancellation or rejection can cross the last outcome. The one that reached this agent first
+    decides the state, which therefore never changes, and `reason` reports the other.
+    `is_stop_late` says that the outcome was first.
     """
 
-    def __init__(self, run_id: str, submission: Submission, others: dict[str, Statement]) -> None:
+    def __init__(
+        self,
+        run_id: str,
+        submission: Submission,
+        others: dict[str, Statement],
+        is_stop_late: bool = False,
+    ) -> None:
         self.id, self.submission = run_id, submission
         parties = set(submission.parties)
-        # Every party sorts in the same way, so the order of arrival has no effect.
+        # Every party sorts in the same way.
         ordered = sorted(others.items(), key=lambda item: (item[1].time, item[0]))
         self._statements = {key: each for key, each in ordered if each.party in parties}
         self._approvals = defaultdict[str, dict[str, Approval]](dict)
@@ -79,20 +90,19 @@ class Run:
             for key, each in self._statements.items()
             if isinstance(each, Amendment)
         ]
-        self.table, self.revision = RunTable(run_id), 0
-        self._amendment_rejections: dict[str, Rejection] = {}
-        # By the approvals' median time, which no single party's clock decides.
-        for amendment in sorted(
-            (each for each in self.amendments if each.is_approved),
-            key=lambda each: median(approval.time for approval in each.approvals.values()),
-        ):
-            if isinstance(amendment.statement, Amendment):
-                self.table = _amend_table(self.table, amendment.statement)
-                self.revision += 1
-                self._amendment_rejections = amendment.rejections
+        self.table, self.revision, self.table_revision = RunTable(run_id), 0, 0
+        self.current_proposal = self.proposal
+        """The proposal that started this revision."""
+        self._apply_amendments()
         # A party's "finished" is final, so it is sorted last.
         outcomes = sorted(self._select(Outcome), key=lambda each: each.state == "finished")
         self.outcomes = {each.party: each for each in outcomes if each.revision == self.revision}
+        self._finished_outcomes = [
+            each
+            for each in outcomes
+            if each.state == "finished" and self.table_revision <= each.revision <= self.revision
+        ]
+        self._finished_names = {each.party for each in self._finished_outcomes}
         self.slot_count = min((a.slot_count for a in self.proposal.approvals.values()), default=0)
         assignments = (
             each
@@ -101,10 +111,42 @@ class Run:
             and each.slot < self.slot_count
         )
         self.assignment = max(assignments, key=lambda each: each.sequence, default=None)
-        self.state, self.reason = self._derive_state()
+        self.stops = [
+            each
+            for each in others.values()
+            if isinstance(each, Cancellation | Rejection)
+            and each.party in parties
+            and (isinstance(each, Cancellation) or each.proposal_id == run_id)
+        ]
+        """The statements that end the run for good, in order of arrival."""
+        self.state, self.reason = self._derive_state(is_stop_late)
+        earlier = {each.party for each in self._finished_outcomes if each.revision < self.revision}
+        self.has_fetch = self.state == "finished" and self._is_end_confirmed(earlier)
+        """Whether this revision only has the servers serve the finished run's model again."""
+        self.is_fetching = self.has_fetch and not self._has_fetch_ended()
+        self.needs_nodes = self.state in ("queued", "training") or self.is_fetching
 
     def has_finished(self, party_name: str) -> bool:
-        return party_name in self.outcomes and self.outcomes[party_name].state == "finished"
+        return party_name in self._finished_names
+
+    def keeps_table(self, proposal: Proposal) -> bool:
+        """Return whether `proposal` is an amendment that only starts the nodes again."""
+        statement = proposal.statement
+        return (
+            isinstance(statement, Amendment) and _amend_table(self.table, statement) == self.table
+        )
+
+    def list_finished_steps(self, party_name: str) -> set[int]:
+        """Return the last step by this party's own outcome, or else by any other party's."""
+        own_outcomes = [each for each in self._finished_outcomes if each.party == party_name]
+        return {each.step for each in own_outcomes or self._finished_outcomes}
+
+    def describe_release(self) -> str:
+        """Return which party reports a release that preceded the stop, or an empty string."""
+        stopped = [each for each in self.outcomes.values() if each.state == "stopped"]
+        for outcome in () if self.submission.verified_run_id else self._finished_outcomes + stopped:
+            return f"{outcome.party} reports that step {outcome.step} had already been released"
+        return ""
 
     def _select(self, statement_type: type[_S]) -> Iterator[_S]:
         return (each for each in self._statements.values() if isinstance(each, statement_type))
@@ -114,23 +156,53 @@ class Run:
         missing_parties = tuple(name for name in self.submission.parties if name not in approvals)
         return Proposal(proposal_id, statement, approvals, rejections, missing_parties)
 
-    def _derive_state(self) -> tuple[RunState, str]:
-        submission = self.submission
-        # The servers end only once each bank has the model, so a dead bank's agent holds no slot.
-        groups = [submission.silos, (submission.orchestrator, submission.helper)]
-        if submission.verified_run_id:  # No server can confirm a verification.
-            del groups[1]
-        if not self.proposal.missing_parties and any(
-            all(map(self.has_finished, group)) for group in groups
+    def _apply_amendments(self) -> None:
+        """Their order is that of the approvals' median time, which no single clock decides."""
+        for amendment in sorted(
+            (each for each in self.amendments if each.is_approved),
+            key=lambda each: median(approval.time for approval in each.approvals.values()),
         ):
+            if isinstance(amendment.statement, Amendment):
+                self.revision += 1
+                self.current_proposal = amendment
+                if (table := _amend_table(self.table, amendment.statement)) != self.table:
+                    self.table, self.table_revision = table, self.revision
+
+    def _is_end_confirmed(self, party_names: set[str]) -> bool:
+        """The servers end only once each bank has the model, so a dead bank's agent holds no slot.
+
+        No server can confirm a verification.
+        """
+        submission = self.submission
+        return party_names.issuperset(submission.silos) or (
+            party_names >= {submission.orchestrator, submission.helper}
+            and not submission.verified_run_id
+        )
+
+    def _has_fetch_ended(self) -> bool:
+        has_failed_server = any(
+            each.state == "failed" and each.party not in self.submission.silos
+            for each in self.outcomes.values()
+        )
+        return bool(
+            has_failed_server
+            or self.current_proposal.rejections
+            or self._is_end_confirmed(set(self.outcomes))
+        )
+
+    def _derive_state(self, is_stop_late: bool) -> tuple[RunState, str]:
+        is_finished = self.proposal.is_approved and self._is_end_confirmed(self._finished_names)
+        for stop in self.stops:
+            state: RunState = "rejected" if isinstance(stop, Rejection) else "cancelled"
+            if is_finished and is_stop_late:
+                return "finished", f"{stop.party} has {state} the run, but after its end"
+            claim = quote_claim(stop.party, stop.reason or state)
+            return state, "; ".join(filter(None, [claim, self.describe_release()]))
+        if is_finished:
             return "finished", ""
-        for rejection in self.proposal.rejections.values():
-            return "rejected", quote_claim(rejection.party, rejection.reason)
-        for cancellation in self._select(Cancellation):
-            return "cancelled", quote_claim(cancellation.party, cancellation.reason or "cancelled")
         if self.proposal.missing_parties:
             return "pending", ""
-        for rejection in self._amendment_rejections.values():
+        for rejection in self.current_proposal.rejections.values():
             return "failed", quote_claim(rejection.party, rejection.reason)
         for outcome in self.outcomes.values():
             if outcome.state == "failed":
@@ -157,6 +229,7 @@ class RunIndex:
         self._submissions: dict[str, Submission] = {}
         self._statements_by_run: defaultdict[str, dict[str, Statement]] = defaultdict(dict)
         self._cached_runs: dict[str, Run] = {}
+        self._is_stop_late = defaultdict[str, bool](bool)
 
     def add_statement(self, statement_id: str, statement: Statement) -> None:
         """A submission's job stays on disk."""
@@ -164,6 +237,9 @@ class RunIndex:
             if self._party_name in statement.parties and statement.party in statement.parties:
                 self._submissions[statement_id] = replace(statement, job="")
             return
+        may_stop = isinstance(statement, Cancellation | Rejection)
+        if may_stop and (run := self.find_run(statement.run_id)) and not run.stops:
+            self._is_stop_late[run.id] = run.state == "finished"
         self._statements_by_run[statement.run_id][statement_id] = statement
         self._cached_runs.pop(statement.run_id, None)
         if statement.party == self._party_name:
@@ -174,7 +250,8 @@ class RunIndex:
 
     def find_run(self, run_id: str) -> Run | None:
         if run_id not in self._cached_runs and (submission := self._submissions.get(run_id)):
-            self._cached_runs[run_id] = Run(run_id, submission, self._statements_by_run[run_id])
+            statements, is_stop_late = self._statements_by_run[run_id], self._is_stop_late[run_id]
+            self._cached_runs[run_id] = Run(run_id, submission, statements, is_stop_late)
         return self._cached_runs.get(run_id)
 
     def list_runs(self) -> list[Run]:
@@ -182,20 +259,23 @@ class RunIndex:
 
 
 def get_slot_holders(runs: Iterable[Run]) -> dict[int, Run]:
-    """Return the run that may use each slot. Of several assignments, the earliest holds it."""
+    """Return the run that may use each slot, in order of assignment. The earliest holds a slot."""
     claims = sorted(
         (run.assignment.sequence, run.id, run.assignment.slot, run)
         for run in runs
-        if run.state == "training" and run.assignment
+        if run.needs_nodes and run.assignment
     )
-    return {slot: run for _, _, slot, run in reversed(claims)}
+    holders: dict[int, Run] = {}
+    for _, _, slot, run in claims:
+        holders.setdefault(slot, run)
+    return holders
 
 
 def plan_assignments(runs: list[Run], party_name: str, max_sequence: int) -> list[Assignment]:
     """Give the free slots to the approved runs that hold none, in the order of `runs`."""
     holders, assignments = get_slot_holders(runs), list[Assignment]()
     for run in runs:
-        if run.state in ("queued", "training") and run not in holders.values():
+        if run.needs_nodes and run not in holders.values():
             slot = next((slot for slot in range(run.slot_count) if slot not in holders), None)
             if slot is not None:
                 holders[slot] = run

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import logging
 import time
+from collections.abc import Iterable
 from typing import NoReturn
 
 import msgspec
@@ -12,17 +13,20 @@ from duotrain.agent.approver import Approver
 from duotrain.agent.control import DecisionRequest, serve_decisions
 from duotrain.agent.executor import Executor
 from duotrain.agent.replication import Replicator
-from duotrain.agent.run_files import acquire_lock
+from duotrain.agent.run_files import acquire_lock, get_run_files, read_node_result
 from duotrain.agent.run_list import (
     AGENT_LOCK_FILE_NAME,
     ARRIVAL_TIMEOUT_SECONDS,
     RUN_LIST_FILE_NAME,
     RunList,
     describe_run,
+    list_released_steps,
 )
-from duotrain.agent.runs import get_slot_holders, plan_assignments
+from duotrain.agent.runs import Run, get_slot_holders, plan_assignments
 from duotrain.agent.settings import AgentOptions, Settings
+from duotrain.agent.slots import SILO
 from duotrain.agent.store import StatementStore
+from duotrain.agent.submitter import confirm_statements
 from duotrain.errors import ConfigError, DuotrainError, StorageError
 from duotrain.monitoring.status_files import write_atomically
 from duotrain.storage.atomic_file import PRIVATE_DIRECTORY_MODE, PRIVATE_MODE, create_directory
@@ -64,10 +68,10 @@ class Agent:
                 runs = [
                     run
                     for run in store.index.list_runs()
-                    if run.state == "training"
-                    or (
-                        run.state == "queued"
-                        and not settings.describe_party_difference(run.submission, is_exact=False)
+                    if run.needs_nodes
+                    and (
+                        run.assignment
+                        or not settings.describe_party_difference(run.submission, is_exact=False)
                     )
                 ]
                 assignments = plan_assignments(runs, settings.name, store.index.max_sequence)
@@ -87,6 +91,28 @@ class Agent:
             await self._store.wait_for_change(POLL_INTERVAL_SECONDS)
         await self._approver.record_decision(request.decision, ids, request.reason)
         self._write_run_list()
+        if request.decision != "approve":
+            await self._confirm_stops(filter(None, map(self._store.index.find_run, ids)))
+
+    async def _confirm_stops(self, runs: Iterable[Run]) -> None:
+        """Raise ConfigError unless a server's agent knows of each stop, and no release preceded it.
+
+        Until then, this party's other machines continue a run that it had approved.
+        """
+        settings, index = self._settings, self._store.index
+        runs = [run for run in runs if settings.name in run.proposal.approvals]
+        stops = [run.stops[0] for run in runs if run.stops and run.stops[0].party == settings.name]
+        is_server_agent = settings.name in settings.agent_addresses and settings.is_primary
+        if stops and not is_server_agent and not await confirm_statements(settings, stops):
+            raise ConfigError(
+                "this machine has stored the decision and stops its nodes, but no server's agent "
+                "has confirmed it, so a replica or standby on another machine of this party may "
+                "continue the run and release its model; run this command on each such machine, "
+                "or repeat it once a server's agent is back"
+            )
+        for run in filter(None, (index.find_run(each.id) for each in runs)):
+            if release := run.describe_release():
+                raise ConfigError(f"run {run.id} is {run.state}, but {release}")
 
     async def _resolve_id(self, prefix: str) -> str:
         if len(prefix) < MIN_PREFIX_LENGTH:
@@ -116,17 +142,29 @@ class Agent:
         runs, directory = store.index.list_runs(), settings.options.state_directory
         holder_ids = {run.id for run in get_slot_holders(runs).values()}
         infos = [describe_run(run, directory, settings.node_names[0]) for run in runs]
+        released_steps = {}
         for run, info in zip(runs, infos, strict=True):
-            if info.state == "training" and info.id not in holder_ids:
+            files, is_running = get_run_files(directory, run.id), run.id in running_ids
+            if run.state == "finished":
+                steps = released_steps[run.id] = list_released_steps(run, files, settings.name)
+                if run.has_fetch:  # Only a silo that lacks the model takes part in it.
+                    lacks_model = read_node_result(files.path / SILO).get("steps") not in steps
+                    is_due = run.is_fetching and lacks_model and not files.read_result(run.revision)
+                    is_running = settings.role == "silo" and (is_running or is_due)
+                if is_running:
+                    info.state = "training"  # The nodes of this machine still write their results.
+            if info.state == "training" and run.needs_nodes and run.id not in holder_ids:
                 info.state = "queued"
-            elif info.state == "finished" and info.id in running_ids:
-                info.state = "training"  # The nodes of this machine still write their results.
             if info.state == "queued":
                 info.reason = settings.describe_party_difference(run.submission, is_exact=False)
             elif info.is_open:
                 info.reason = notes.get(info.id, "")
+            elif run.is_fetching and not info.reason:
+                short_id = run.current_proposal.id[:12]
+                fetch = f"the servers serve the model again; `duotrain reject {short_id}` ends that"
+                info.reason = notes.get(info.id) or fetch
         with contextlib.suppress(OSError):  # On a full disk, the next call writes again.
-            content = msgspec.json.encode(RunList(server_names, infos))
+            content = msgspec.json.encode(RunList(server_names, infos, released_steps))
             write_atomically(directory / RUN_LIST_FILE_NAME, content, PRIVATE_MODE)
             self._listed_version = version
 

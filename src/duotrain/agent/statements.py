@@ -23,13 +23,17 @@ MAX_SLOT_COUNT = 16
 ID_LENGTH = 40
 DATASET_PATTERN = r"\A[A-Za-z0-9][A-Za-z0-9._-]{0,63}\Z"
 DIGEST_PATTERN = r"\A[0-9a-f]{64}\Z"
-_SIGNATURE_PURPOSE = "agent statement 1"
+AUTHOR_PURPOSE = "agent statement 1"
+ENDORSEMENT_PURPOSE = "agent endorsement 1"
+"""With this purpose, a server signs that it verified a statement of a party that has since left."""
 
 Id = Annotated[str, Meta(pattern=rf"\A[0-9a-f]{{{ID_LENGTH}}}\Z")]
 Text = Annotated[str, Meta(max_length=MAX_TEXT_LENGTH, pattern=r"\A[^\x00-\x1f\x7f-\x9f]*\Z")]
 DatasetName = Annotated[str, Meta(pattern=DATASET_PATTERN)]
+Digest = Annotated[str, Meta(pattern=DIGEST_PATTERN)]
 SlotCount = Annotated[int, Meta(ge=1, le=MAX_SLOT_COUNT)]
 Count = Annotated[int, Meta(ge=0, le=MAX_RELEASE_STEP)]
+OutcomeState: TypeAlias = Literal["finished", "failed", "stopped"]
 
 
 class InvalidStatementError(DuotrainError):
@@ -64,7 +68,7 @@ class Submission(_Statement, frozen=True, kw_only=True, tag="submission"):
 
 
 class Rewind(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    record_hash: Annotated[str, Meta(pattern=DIGEST_PATTERN)]
+    record_hash: Digest
     count: Annotated[int, Meta(ge=1, le=MAX_REWIND_COUNT)]
     lost_release_step: Count | None = None
 
@@ -80,9 +84,10 @@ class Amendment(_Statement, frozen=True, kw_only=True, tag="amendment"):
 class Approval(_Statement, frozen=True, kw_only=True, tag="approval"):
     """Approves the submission or amendment `proposal_id`, whose ID binds its whole content.
 
-    The run may use a slot below `slot_count`. A bank states its `consents`, and the seed of a
-    private run, so that its own approvals are the complete record of what it has disclosed.
-    `repeat_count` is the number of other runs with that seed of which its operator knew.
+    The run may use a slot below `slot_count`. A bank states its `consents`, and the seed and
+    `warm_start` of a private run, so that its own approvals are the complete record of what it has
+    disclosed. `repeat_count` is the number of related runs of which its operator knew, and
+    `max_private_runs` is the limit under which an automatic approval was made.
     """
 
     run_id: Id
@@ -91,7 +96,9 @@ class Approval(_Statement, frozen=True, kw_only=True, tag="approval"):
     slot_count: SlotCount = 1
     consents: tuple[Text, ...] = ()
     private_seed: int | None = None
+    warm_start: Digest | None = None
     repeat_count: Count = 0
+    max_private_runs: Annotated[int, Meta(ge=0)] | None = None
 
 
 class Rejection(_Statement, frozen=True, kw_only=True, tag="rejection"):
@@ -115,11 +122,14 @@ class Assignment(_Statement, frozen=True, kw_only=True, tag="assignment"):
 
 
 class Outcome(_Statement, frozen=True, kw_only=True, tag="outcome"):
-    """A party's nodes have ended. A bank that has finished holds the release of `step`."""
+    """A party's nodes have ended. A bank that has finished holds the release of `step`.
+
+    A bank signs "stopped" if it held the model of `step` when a cancellation stopped its silo.
+    """
 
     run_id: Id
     revision: Count
-    state: Literal["finished", "failed"]
+    state: OutcomeState
     step: Count = 0
     reason: Text = ""
 
@@ -142,8 +152,15 @@ class SignedStatement(msgspec.Struct, frozen=True):
         return hashlib.sha256(bytes(self.statement)).hexdigest()[:ID_LENGTH]
 
     def compute_key(self) -> bytes:
-        """Return a key that also distinguishes the signatures of a party's certificates."""
-        return hashlib.sha256((self.compute_id() + self.certificate).encode()).digest()[:16]
+        return compute_signature_key(self.compute_id(), self.certificate)
+
+    def has_signature(self, certificates: Sequence[str], purpose: str) -> bool:
+        """Return whether the key of one of these PEM certificates signed for `purpose`."""
+        return any(
+            compute_fingerprint(pem) == self.certificate
+            and verify_signature(pem, purpose, bytes(self.statement), self.signature)
+            for pem in certificates
+        )
 
     def decode_statement(self) -> Statement:
         """Raise InvalidStatementError unless the bytes are one line within the size limit."""
@@ -164,9 +181,16 @@ class SignedStatement(msgspec.Struct, frozen=True):
         return statement
 
 
-def sign_statement(credential: Credential, statement: Statement | msgspec.Raw) -> SignedStatement:
+def compute_signature_key(statement_id: str, fingerprint: str) -> bytes:
+    """Return a key that distinguishes a statement's signatures by their certificates."""
+    return hashlib.sha256((statement_id + fingerprint).encode()).digest()[:16]
+
+
+def sign_statement(
+    credential: Credential, statement: Statement | msgspec.Raw, purpose: str = AUTHOR_PURPOSE
+) -> SignedStatement:
     content = msgspec.json.encode(statement)
-    signature = sign_message(credential, _SIGNATURE_PURPOSE, content)
+    signature = sign_message(credential, purpose, content)
     fingerprint = compute_fingerprint(credential.certificate)
     return SignedStatement(msgspec.Raw(content), fingerprint, signature)
 
@@ -174,11 +198,7 @@ def sign_statement(credential: Credential, statement: Statement | msgspec.Raw) -
 def verify_statement(signed: SignedStatement, certificates: dict[str, Sequence[str]]) -> Statement:
     """Return the statement if its party signed it. `certificates` has each party's PEM texts."""
     statement = signed.decode_statement()
-    if not any(
-        compute_fingerprint(pem) == signed.certificate
-        and verify_signature(pem, _SIGNATURE_PURPOSE, bytes(signed.statement), signed.signature)
-        for pem in certificates.get(statement.party, ())
-    ):
+    if not signed.has_signature(certificates.get(statement.party, ()), AUTHOR_PURPOSE):
         raise InvalidStatementError(
             f"the statement has no valid signature of {statement.party!r}; "
             "sign with an identity whose certificate is in the consortium file"

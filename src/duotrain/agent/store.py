@@ -12,12 +12,17 @@ from duotrain.agent.audit_log import AuditLog
 from duotrain.agent.runs import AMENDABLE_STATES, OPEN_STATES, RunIndex
 from duotrain.agent.settings import Member
 from duotrain.agent.statements import (
+    AUTHOR_PURPOSE,
+    ENDORSEMENT_PURPOSE,
     Amendment,
     Approval,
+    Cancellation,
     InvalidStatementError,
+    Rejection,
     SignedStatement,
     Statement,
     Submission,
+    compute_signature_key,
     sign_statement,
     verify_statement,
 )
@@ -25,6 +30,7 @@ from duotrain.net.identities.signatures import compute_fingerprint
 
 MAX_PROPOSALS_PER_HOUR = 256
 MAX_STATEMENTS_PER_PARTY = 100_000
+MAX_BYTES_PER_PARTY = 2**30
 _HOUR_SECONDS = 3600
 _LOGGER = logging.getLogger(__name__)
 
@@ -39,8 +45,11 @@ class StatementStore:
         """The servers whose agents have sent all of their statements since this agent started."""
         self._party_name = party_name
         self._keys_by_id: dict[str, bytes] = {}
-        self._own_ids: list[str] = []
-        self._counts_by_party = Counter[str]()
+        self._ids_by_party = defaultdict[str, list[str]](list)
+        self._counts_by_party, self._sizes_by_party = Counter[str](), Counter[str]()
+        self._endorsements = defaultdict[str, dict[str, tuple[str, bytes]]](dict)
+        """By server and statement ID, a fingerprint and signature that await the other server's."""
+        self._started_at = time.time()
         self._proposal_times: defaultdict[str, deque[float]] = defaultdict(deque)
         self._logged_warnings: set[str] = set()
         self._change_event = asyncio.Event()
@@ -60,13 +69,16 @@ class StatementStore:
     def find_refusal(self, member: Member, statement: Statement) -> str:
         """Return why a server's agent does not confirm `statement`, or an empty string."""
         if isinstance(statement, Submission):
-            if difference := member.describe_party_difference(statement, is_exact=True):
+            is_exact = not statement.verified_run_id
+            if difference := member.describe_party_difference(statement, is_exact):
                 return f"{difference}; install the same parties in both consortium files"
             run_id = statement.verified_run_id
         elif isinstance(statement, Amendment):
             run_id = statement.run_id
+        elif isinstance(statement, Cancellation | Rejection):
+            return ""
         else:
-            return "the statement is neither a submission nor an amendment"
+            return "the statement is neither a proposal nor a decision that stops a run"
         if run_id is None:
             return ""
         run = self.index.find_run(run_id)
@@ -74,6 +86,8 @@ class StatementStore:
             return f"{statement.party!r} has no run {run_id}; see `duotrain runs --json`"
         if run.submission.verified_run_id:
             return f"run {run_id} is a verification; name the run that it verifies"
+        if isinstance(statement, Submission) and statement.parties != run.submission.parties:
+            return f"run {run_id} has other banks than the verification"
         states = (
             (*OPEN_STATES, "finished") if isinstance(statement, Submission) else AMENDABLE_STATES
         )
@@ -85,21 +99,26 @@ class StatementStore:
         return ""
 
     def add_statements(
-        self, statements: Sequence[tuple[SignedStatement, Statement]], sender_name: str = ""
+        self,
+        statements: Sequence[tuple[SignedStatement, Statement]],
+        sender_name: str = "",
+        counted_since: float = 0.0,
     ) -> None:
         """Store all of the verified `statements`, or none if they exceed a party's limit.
 
-        The rate limit applies to the own proposals of `sender_name`, and not to those that it
-        relays, so it never delays an agent that has lost its disk.
+        The rate limit applies to the proposals that `sender_name` signed at the Unix time
+        `counted_since` or later, and not to those that it relays.
         """
         new_items = {
             key: item for item in statements if (key := item[0].compute_key()) not in self.log
         }.values()
         if not new_items:
             return
-        self._check_limits(
-            [each for signed, each in new_items if signed.compute_id() not in self._keys_by_id],
-            sender_name,
+        items_by_id = {item[0].compute_id(): item for item in new_items}
+        unknown_items = [item for key, item in items_by_id.items() if key not in self._keys_by_id]
+        self._check_party_limits(unknown_items)
+        self._count_proposals(
+            sender_name, [each for _, each in unknown_items if each.time >= counted_since]
         )
         self.log.append_statements([signed for signed, _ in new_items])
         for signed, statement in new_items:
@@ -114,17 +133,27 @@ class StatementStore:
         The peer may know a certificate that this party's file lacks. A change of the file ends
         the connection, and the next one sends the statement again.
         """
-        items, counts = [], self._counts_by_party.copy()
+        items: list[tuple[SignedStatement, Statement]] = []
+        counts, sizes_bytes = self._counts_by_party.copy(), self._sizes_by_party.copy()
         for signed in batch:
-            is_new = signed.compute_key() not in self.log
-            if not (is_new and (each := self._verify_statement(member, signed))):
+            if signed.compute_key() in self.log:
                 continue
-            counts[each.party] += signed.compute_id() not in self._keys_by_id
-            if counts[each.party] <= MAX_STATEMENTS_PER_PARTY:
-                items.append((signed, each))
+            if copies := self._collect_endorsements(member, signed):
+                each = signed.decode_statement()
+            elif verified := self._verify_statement(member, signed):
+                copies, each = [signed], verified
             else:
-                self._warn_once(_describe_party_limit(each.party))
-        self.add_statements(items, sender_name)
+                continue
+            if signed.compute_id() not in self._keys_by_id:
+                counts[each.party] += 1
+                sizes_bytes[each.party] += len(signed.statement)
+            if excess := _describe_excess(each.party, counts[each.party], sizes_bytes[each.party]):
+                self._warn_once(excess)
+            else:
+                items += [(copy, each) for copy in copies]
+        # An agent that has lost its disk gets a member's earlier proposals from that member too.
+        is_recovering = time.time() < self._started_at + _HOUR_SECONDS
+        self.add_statements(items, sender_name, self._started_at * is_recovering)
 
     def publish_statements(self, member: Member, statements: Sequence[Statement]) -> None:
         """Sign and store statements of this party."""
@@ -132,13 +161,20 @@ class StatementStore:
         self.add_statements([(each, each.decode_statement()) for each in signed])
 
     def renew_signatures(self, member: Member) -> None:
-        """Sign this party's statements with its current key, for peers that have no other."""
+        """Sign this party's statements with its current key, for peers that have no other.
+
+        A server also endorses those of the parties that have left its consortium file.
+        """
         fingerprint = compute_fingerprint(member.credential.certificate)
-        for statement_id in self._own_ids:
-            stored = self.log.read_statement(self._keys_by_id[statement_id])
-            if SignedStatement(stored.statement, fingerprint, b"").compute_key() not in self.log:
-                signed = sign_statement(member.credential, stored.statement)
-                self.add_statements([(signed, signed.decode_statement())])
+        for party_name, statement_ids in list(self._ids_by_party.items()):
+            has_left = member.role != "silo" and party_name not in member.certificates
+            purpose = ENDORSEMENT_PURPOSE if has_left else AUTHOR_PURPOSE
+            copies = []
+            for statement_id in statement_ids if has_left or party_name == member.name else ():
+                if compute_signature_key(statement_id, fingerprint) not in self.log:
+                    stored = self.log.read_statement(self._keys_by_id[statement_id])
+                    copies.append(sign_statement(member.credential, stored.statement, purpose))
+            self.add_statements([(each, each.decode_statement()) for each in copies])
 
     def read_job(self, run_id: str) -> str:
         statement = self.log.read_statement(self._keys_by_id[run_id]).decode_statement()
@@ -173,6 +209,39 @@ class StatementStore:
             self.index.own_approvals.append(statement)  # Its disclosure still counts.
         return None if isinstance(statement, Submission | Amendment | Approval) else statement
 
+    def _collect_endorsements(
+        self, member: Member, signed: SignedStatement
+    ) -> list[SignedStatement]:
+        """Return the endorsements to store, if `signed` is one and completes its verification.
+
+        Those of both servers replace the author's signature, so neither alone can forge it. One
+        suffices for a departed party's stop of a run, because that server could cancel it too.
+        """
+        servers = {name: member.certificates[name] for name in member.agent_addresses}
+        names = (
+            name for name in servers if signed.has_signature(servers[name], ENDORSEMENT_PURPOSE)
+        )
+        if (name := next(names, None)) is None:
+            return []
+        if (statement_id := signed.compute_id()) in self._keys_by_id:
+            return [signed]
+        try:
+            statement = signed.decode_statement()
+        except InvalidStatementError:
+            return []
+        if statement.party in member.certificates:
+            return []
+        if isinstance(statement, Cancellation | Rejection):
+            return [signed]
+        (other_name,) = servers.keys() - {name}
+        if fields := self._endorsements[other_name].pop(statement_id, None):
+            other = SignedStatement(signed.statement, *fields)
+            if other.has_signature(servers[other_name], ENDORSEMENT_PURPOSE):
+                return [other, signed]
+        if len(self._endorsements[name]) < MAX_STATEMENTS_PER_PARTY:
+            self._endorsements[name][statement_id] = signed.certificate, signed.signature
+        return []
+
     def _warn_once(self, message: str) -> None:
         if message not in self._logged_warnings:
             self._logged_warnings.add(message)
@@ -182,14 +251,19 @@ class StatementStore:
         if (statement_id := signed.compute_id()) not in self._keys_by_id:
             self._keys_by_id[statement_id] = signed.compute_key()
             self._counts_by_party[statement.party] += 1
+            self._sizes_by_party[statement.party] += len(signed.statement)
+            self._ids_by_party[statement.party].append(statement_id)
             self.index.add_statement(statement_id, statement)
-            if statement.party == self._party_name:
-                self._own_ids.append(statement_id)
 
-    def _check_limits(self, statements: Sequence[Statement], sender_name: str) -> None:
-        for name, count in Counter(each.party for each in statements).items():
-            if self._counts_by_party[name] + count > MAX_STATEMENTS_PER_PARTY:
-                raise InvalidStatementError(_describe_party_limit(name))
+    def _check_party_limits(self, items: Sequence[tuple[SignedStatement, Statement]]) -> None:
+        counts, sizes_bytes = self._counts_by_party.copy(), self._sizes_by_party.copy()
+        for signed, each in items:
+            counts[each.party] += 1
+            sizes_bytes[each.party] += len(signed.statement)
+            if excess := _describe_excess(each.party, counts[each.party], sizes_bytes[each.party]):
+                raise InvalidStatementError(excess)
+
+    def _count_proposals(self, sender_name: str, statements: Sequence[Statement]) -> None:
         now, times = time.monotonic(), self._proposal_times[sender_name]
         while times and times[0] < now - _HOUR_SECONDS:
             times.popleft()
@@ -205,8 +279,11 @@ class StatementStore:
         times.extend([now] * proposal_count)
 
 
-def _describe_party_limit(party_name: str) -> str:
+def _describe_excess(party_name: str, statement_count: int, size_bytes: int) -> str:
+    if statement_count <= MAX_STATEMENTS_PER_PARTY and size_bytes <= MAX_BYTES_PER_PARTY:
+        return ""
     return (
-        f"{party_name!r} has reached the limit of {MAX_STATEMENTS_PER_PARTY:,} statements; "
-        "set up the consortium's agents with new identities and state directories"
+        f"{party_name!r} has reached the limit of {MAX_STATEMENTS_PER_PARTY:,} statements or "
+        f"{MAX_BYTES_PER_PARTY:,} bytes; set up the consortium's agents with new identities and "
+        "state directories"
     )

@@ -9,20 +9,23 @@ from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
-from duotrain.agent.channel import SubmitReply, SubmitRequest, open_channel
+from duotrain.agent.channel import MAX_BATCH_LENGTH, SubmitReply, SubmitRequest, open_channel
 from duotrain.agent.settings import Member
 from duotrain.agent.statements import (
     DATASET_PATTERN,
     ID_LENGTH,
     Amendment,
+    Statement,
     Submission,
     sanitize_text,
     sign_statement,
 )
 from duotrain.errors import ConfigError
-from duotrain.net.errors import NetworkError, PeerRefused
+from duotrain.net.errors import NetworkError, PeerRefused, ProxyRefused
+from duotrain.system.concurrency import run_first
 
 TIMEOUT_SECONDS = 30.0
+CONFIRMATION_TIMEOUT_SECONDS = 10.0
 RETRY_DELAY_SECONDS = 0.25
 
 
@@ -41,13 +44,21 @@ def create_submissions(
     ]
 
 
-def create_submission(member: Member, **fields: Any) -> Submission:
+class OtherSilosError(PeerRefused):
+    """A verification must name `silos`, the banks of its run, instead of the current ones."""
+
+    def __init__(self, message: str, silos: tuple[str, ...]) -> None:
+        super().__init__(message)
+        self.silos = silos
+
+
+def create_submission(member: Member, silos: tuple[str, ...] = (), **fields: Any) -> Submission:
     consortium = member.consortium
     return Submission(
         party=member.name,
         orchestrator=consortium.orchestrator.name,
         helper=consortium.helper.name,
-        silos=tuple(silo.name for silo in consortium.silos),
+        silos=silos or tuple(silo.name for silo in consortium.silos),
         **fields,
     )
 
@@ -71,6 +82,44 @@ def send_proposals(member: Member, proposals: Sequence[Submission | Amendment]) 
     return [signed.compute_id() for signed in request.statements]
 
 
+def send_verification(member: Member, run_id: str) -> str:
+    """Return the ID of a verification by the banks of `run_id`, which the servers' agents know."""
+    submission = create_submission(member, verified_run_id=run_id)
+    try:
+        return send_proposals(member, [submission])[0]
+    except OtherSilosError as error:
+        if error.silos == submission.silos:
+            raise
+        submission = create_submission(member, error.silos, verified_run_id=run_id)
+    return send_proposals(member, [submission])[0]
+
+
+async def confirm_statements(member: Member, statements: Sequence[Statement]) -> bool:
+    """Return whether a server's agent has stored this party's `statements` within the timeout."""
+    signed = [sign_statement(member.credential, each) for each in statements]
+
+    async def send_to_server(name: str) -> None:
+        for start in range(0, len(signed), MAX_BATCH_LENGTH):
+            while True:
+                try:
+                    with contextlib.closing(await open_channel(member, name)) as channel:
+                        batch = signed[start : start + MAX_BATCH_LENGTH]
+                        await channel.send_message(SubmitRequest(batch))
+                        if await channel.receive_message() == SubmitReply():
+                            break
+                except ProxyRefused:
+                    await asyncio.sleep(CONFIRMATION_TIMEOUT_SECONDS)
+                except NetworkError:
+                    pass
+                await asyncio.sleep(RETRY_DELAY_SECONDS)
+
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(CONFIRMATION_TIMEOUT_SECONDS):
+            await run_first(*map(send_to_server, member.agent_addresses))
+            return True
+    return False
+
+
 async def _send_request(member: Member, request: SubmitRequest) -> None:
     """Send nothing until both agents answer, so that an outage rarely leaves the result open."""
     deadline, may_be_stored = time.monotonic() + TIMEOUT_SECONDS, False
@@ -90,10 +139,14 @@ async def _send_request(member: Member, request: SubmitRequest) -> None:
                         raise PeerRefused("it sent no reply; check that it is a duotrain agent")
                     if reply.refusal:
                         may_be_stored = was_stored
+                        if reply.silos and not may_be_stored:
+                            raise OtherSilosError(sanitize_text(reply.refusal), reply.silos)
                         raise PeerRefused(sanitize_text(reply.refusal))
                 return
+        except OtherSilosError:
+            raise
         except NetworkError as error:
-            if isinstance(error, PeerRefused) or time.monotonic() > deadline:
+            if isinstance(error, PeerRefused | ProxyRefused) or time.monotonic() > deadline:
                 ids = " ".join(signed.compute_id()[:12] for signed in request.statements)
                 consequence = f"It may still run, so check `duotrain runs` for {ids}"
                 raise NetworkError(

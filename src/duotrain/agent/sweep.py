@@ -80,9 +80,11 @@ def expand_sweep(
 
 
 def _validate_job(text: str, source: str) -> bool:
-    """Return whether the job is private. The submitter need not have the job's modules."""
+    """Return whether the job may be private. The submitter need not have the job's modules."""
     check_warm_start(job := parse_job(text, source))
-    return not list_factories(job) and not requires_consent(SplitModel(job))
+    if list_factories(job):
+        return bool(job.model.freeze_silo) and job.training.export_interval is None
+    return not requires_consent(SplitModel(job))
 
 
 def _parse_value(text: str) -> object:

@@ -21,7 +21,7 @@ from duotrain.agent.run_list import (
 from duotrain.agent.statements import replace_unprintable_characters
 from duotrain.cli.display import create_console, create_table, print_json
 from duotrain.cli.parameters import DEFAULT_CONSORTIUM, ConsortiumOption, IdentityOption, JsonOption
-from duotrain.errors import ConfigError
+from duotrain.errors import ConfigError, DuotrainError
 from duotrain.inspection.formatting import format_names
 
 SHORT_ID_LENGTH = 12
@@ -115,7 +115,7 @@ def print_runs(
     state_directory: AgentDirectoryOption,
     is_json: JsonOption = False,
     waits: Annotated[
-        bool, Option("--wait", help="First wait until none is pending, queued or training.")
+        bool, Option("--wait", help="First wait until they have ended. Fail unless they finish.")
     ] = False,
     shows_job: Annotated[bool, Option("--show-job", help="Print the job files instead.")] = False,
 ) -> None:
@@ -125,6 +125,7 @@ def print_runs(
         print("warning: the agent is not running, so the list may be outdated", file=sys.stderr)
     else:
         _warn_if_disconnected(state_directory, "the list may be outdated")
+    awaited_ids = {run.id for run in runs if waits and (run_ids or run.is_open)}
     if waits:
         runs = client.wait_for_runs([run.id for run in runs], state_directory)
     if shows_job:
@@ -140,6 +141,9 @@ def print_runs(
         headers = "Run", "State", "Step", "Submitter", "Job", "Waiting for", "Reason"
         rows = (row for run in runs for row in _create_rows(run))
         create_console().print(create_table(headers, rows))
+    for run in runs:
+        if run.id in awaited_ids and run.state != "finished":
+            raise DuotrainError(f"run {run.id[:SHORT_ID_LENGTH]} is {run.state}: {run.reason}")
 
 
 def approve_runs(run_ids: RunIdsArgument, state_directory: AgentDirectoryOption) -> None:

@@ -37,16 +37,11 @@ from duotrain.config.consortium import Address
 from duotrain.config.run_table import RunTable
 from duotrain.errors import ConfigError
 from duotrain.net.identities.identity import rotate_certificate
-from support.agent_harness import ALPHA, BETA, GAMMA, AgentConsortium
+from support.agent_harness import ALPHA, BETA, GAMMA
 from support.cluster_harness import TIMEOUT_SECONDS, write_job
 
 PARTIES = "north", "south", ALPHA, BETA
 RUN_ID, OTHER_ID = "a" * 40, "b" * 40
-
-
-@pytest.fixture
-def files(tmp_path):
-    return AgentConsortium(tmp_path, [Address("127.0.0.1", 7400 + index) for index in range(8)])
 
 
 def create_approvals(names=PARTIES, run_id=RUN_ID, proposal_id=None):

@@ -8,7 +8,7 @@ import pytest
 
 from duotrain.agent import store as store_module
 from duotrain.agent.approver import Approver
-from duotrain.agent.assessment import Assessment, AssessmentRequest, assess_job, request_assessment
+from duotrain.agent.assessment import AssessmentRequest, assess_job, request_assessment
 from duotrain.agent.policy import Policy
 from duotrain.agent.run_list import RUN_LIST_FILE_NAME, RunList, describe_run, read_run_list
 from duotrain.agent.statements import (
@@ -20,56 +20,23 @@ from duotrain.agent.statements import (
     Rejection,
     sign_statement,
 )
-from duotrain.agent.store import StatementStore
 from duotrain.agent.submitter import create_submission
 from duotrain.agent.sweep import expand_sweep
 from duotrain.cli.submissions import print_runs
-from duotrain.config.consortium import Address
 from duotrain.errors import ConfigError
 from duotrain.net.identities.identity import rotate_certificate
-from support.agent_harness import ALPHA, BETA, AgentConsortium
+from support.agent_harness import ALPHA, BETA
+from support.agent_statements import (
+    PARTIES,
+    approve_runs,
+    publish_approvals,
+    publish_statement,
+    submit_private_run,
+    submit_run,
+)
 from support.cluster_harness import write_job
 
-PARTIES = "north", "south", ALPHA, BETA
 WITHHELD_RUN_ID = "a" * 40
-
-
-@pytest.fixture
-def files(tmp_path):
-    return AgentConsortium(tmp_path, [Address("127.0.0.1", 7400 + index) for index in range(8)])
-
-
-@pytest.fixture
-def store(files):
-    store = StatementStore(files.directory, ALPHA)
-    store.synchronized_servers |= {"north", "south"}
-    return store
-
-
-def publish_statement(files, store, statement):
-    signed = sign_statement(files.load_settings(statement.party).credential, statement)
-    store.add_statements([(signed, statement)])
-    return signed.compute_id()
-
-
-def submit_run(files, store, **fields):
-    return publish_statement(files, store, create_submission(files.load_settings(ALPHA), **fields))
-
-
-def publish_approvals(files, store, run_id, proposal_id):
-    for name in PARTIES:
-        approval = Approval(party=name, run_id=run_id, proposal_id=proposal_id)
-        publish_statement(files, store, approval)
-
-
-def submit_private_run(files, store, approver, seed):
-    run_id = submit_run(files, store)
-    approver._assessments[run_id] = Assessment(private_seed=seed), 0.0
-    return run_id
-
-
-def approve_runs(approver, *run_ids):
-    asyncio.run(approver.record_decision("approve", list(run_ids), ""))
 
 
 @pytest.mark.parametrize(
