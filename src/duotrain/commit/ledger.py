@@ -20,6 +20,7 @@ On SessionError or DiskFullError, close the connection and reconnect. Other erro
 
 import asyncio
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from concurrent.futures import Executor
 from contextlib import contextmanager
 from functools import partial
 from pathlib import Path
@@ -50,6 +51,7 @@ from duotrain.commit.replication.commit_io import Proposal
 from duotrain.commit.replication.copier import ChainReader, ChainWriter, Mirror
 from duotrain.commit.replication.messages import ChainTag
 from duotrain.commit.replication.session import SendFunction, Session
+from duotrain.commit.replication.synchronization import PAYLOAD_WINDOW_COUNT
 from duotrain.commit.silo_head import SiloHead
 from duotrain.config.run_rules import SETUP_VERSION
 from duotrain.config.run_table import DEFAULT_RUN_TABLE, RunId, RunTable
@@ -102,6 +104,8 @@ class Ledger:
         # One thread runs the store's methods in the order of their calls.
         self._executor = create_thread_pool(1, "ledger")
         self._payload_executor = create_thread_pool(PAYLOAD_THREAD_COUNT, "ledger-payload")
+        self._import_executor: Executor | None = None
+        """A standby stores a whole window of payloads at once, which hides a slow fsync."""
         self._session: Session | None = None
         self.writes = PendingWrites()
         try:
@@ -113,7 +117,9 @@ class Ledger:
     def close(self) -> None:
         """End the session, finish the write in progress and unlock the state directory."""
         self.close_session()
-        for executor in self._executor, self._payload_executor:
+        for executor in filter(
+            None, [self._executor, self._payload_executor, self._import_executor]
+        ):
             executor.shutdown(cancel_futures=True)
         self._store.close()
 
@@ -127,7 +133,10 @@ class Ledger:
 
     def create_writer(self) -> ChainWriter:
         """Use it only while no session is open."""
-        return ChainWriter(self._store, partial(self.writes.submit, self._executor))
+        if self._import_executor is None:
+            self._import_executor = create_thread_pool(PAYLOAD_WINDOW_COUNT, "ledger-import")
+        pools = self._executor, self._import_executor
+        return ChainWriter(self._store, *(partial(self.writes.submit, pool) for pool in pools))
 
     def open_session(self, send: SendFunction) -> Session:
         """Start synchronizing over a new connection, and fence the previous session."""

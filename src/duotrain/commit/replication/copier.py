@@ -126,9 +126,10 @@ class ChainReader:
 class ChainWriter:
     """The standby's side, for one connection. submit runs a function on the store's thread."""
 
-    def __init__(self, store: Store, submit: Submit) -> None:
+    def __init__(self, store: Store, submit: Submit, submit_payload: Submit) -> None:
         self._store = store
         self._submit = submit
+        self._submit_payload = submit_payload
         self._spool: RecordSpool | None = None
         self._has_stored = False
 
@@ -152,7 +153,7 @@ class ChainWriter:
         return self._submit(partial(self._add_batch, encoded, prune_index))
 
     def import_payload(self, digest: bytes, payload: Words) -> Awaitable[None]:
-        return self._submit(partial(self._store.payloads.import_payload, digest, payload))
+        return self._submit_payload(partial(self._store.payloads.import_payload, digest, payload))
 
     def store_batches(self, prune_index: int) -> Awaitable[None]:
         """Confirm every added record, and discard a pending one from this node's active time."""
