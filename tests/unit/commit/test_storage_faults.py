@@ -5,6 +5,7 @@ import errno
 import os
 import shutil
 import sqlite3
+import subprocess
 import threading
 from contextlib import closing
 from pathlib import Path
@@ -57,6 +58,59 @@ async def test_a_removed_database_confirms_no_record(pair, server_index, pattern
     assert is_transient_error(errors[server_index])
     await pair.restart()
     await pair.commit_kinds("step")
+    assert audit_directories(pair.directories).findings == []
+
+
+async def back_up_and_advance(pair, server_index):
+    """Return a backup that lacks several checkpoints of the write-ahead log."""
+    await pair.commit_kinds(*["step"] * 5)
+    pair.close()
+    directory = pair.directories[server_index]
+    backup = shutil.copytree(directory, directory.with_name("backup"))
+    await pair.restart()
+    await pair.commit_kinds(*["step"] * 60)
+    return backup
+
+
+@pytest.mark.parametrize("server_index", [0, 1])
+@pytest.mark.parametrize("is_restarted", [False, True])
+@pytest.mark.parametrize("is_during_transaction", [False, True])
+@run_with_pair
+async def test_an_overwritten_database_confirms_no_record_until_it_is_repaired(
+    pair, monkeypatch, server_index, is_restarted, is_during_transaction
+):
+    backup = await back_up_and_advance(pair, server_index)
+    database = pair.ledgers[server_index]._store._disk.database
+    insert_records, record_count = database._insert_records, pair.ledgers[0].record_count
+
+    def restore_backup():  # Closing the file in this process would release SQLite's locks.
+        subprocess.run(["cp", "-a", f"{backup}/.", pair.directories[server_index]], check=True)
+
+    def insert_and_restore(*arguments):
+        monkeypatch.undo()
+        insert_records(*arguments)
+        restore_backup()
+
+    if is_during_transaction:
+        monkeypatch.setattr(database, "_insert_records", insert_and_restore)
+    else:
+        restore_backup()
+    errors = await collect_commit_errors(pair, await pair.stage_record("step"))
+    assert isinstance(errors[server_index], SessionError)
+    assert [ledger.record_count for ledger in pair.ledgers] == [record_count] * 2
+    if is_restarted:
+        pair.close()
+        database_paths = (
+            path / "chain.sqlite" for path in (backup, pair.directories[server_index])
+        )
+        assert is_during_transaction or len({path.read_bytes() for path in database_paths}) == 1
+        pair.open()
+    await pair.connect()
+    (record,) = await pair.commit_kinds("step")
+    pair.close()
+    shutil.rmtree(pair.directories[1 - server_index])
+    await pair.restart()
+    assert [ledger.head for ledger in pair.ledgers] == [record, record]
     assert audit_directories(pair.directories).findings == []
 
 

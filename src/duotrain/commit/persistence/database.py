@@ -9,7 +9,7 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import closing, contextmanager, suppress
 from itertools import islice, pairwise
 from pathlib import Path
-from typing import TypeVar
+from typing import Any, NamedTuple, TypeVar
 
 import msgspec
 
@@ -40,6 +40,8 @@ CACHE_PAGE_COUNT = 32
 # The log shrinks to this size after a large transaction, such as the copy of a whole chain.
 MAX_IDLE_WAL_SIZE_BYTES = 1 << 20
 MAX_INTEGRITY_CHECK_SIZE_BYTES = 1 << 20
+# A checkpoint of the log rewrites the pages of fewer records, so a read of these goes beyond them.
+RECHECKED_RECORD_COUNT = WAL_CHECKPOINT_PAGE_COUNT * 3 // 2
 # A reader waits this long for the next batch of a running server's backfill.
 BACKFILL_TIMEOUT_SECONDS = 10.0
 BACKFILL_POLL_SECONDS = 0.2
@@ -62,6 +64,14 @@ COMMIT;
 """
 # A database without this table is valid: its content is then recomputed from the records.
 _METADATA_SCHEMA = "CREATE TABLE IF NOT EXISTS metadata (name TEXT PRIMARY KEY, content BLOB)"
+
+
+class _FileState(NamedTuple):
+    """Without the ctime, which a reader that runs as root changes."""
+
+    inode: int
+    size_bytes: int
+    mtime_ns: int
 
 
 def _has_schema(connection: sqlite3.Connection, path: Path) -> bool:
@@ -166,7 +176,9 @@ class ChainDatabase:
         self.paths = [Path(f"{self._path}{suffix}") for suffix in ("", "-wal", "-shm", "-journal")]
         self.is_open = False
         self._replacement_directory = state_directory / REPLACEMENT_DIRECTORY_NAME
-        self._open_inodes: list[int] = []
+        self._file_states: list[_FileState] = []
+        self._is_overwritten = False
+        self._min_record_count = 0
         self._read_lock = threading.RLock()
 
     def load_chain(self, is_damaged: bool = False) -> StoredChain:
@@ -184,17 +196,18 @@ class ChainDatabase:
                 raise InvalidChainError(f"{self._path} has a corrupt file format version")
             if _has_foreign_log(self._path):
                 quarantine_files(self._path.parent, self.paths[1:3])
-            self._connection = self._open_connection()
+            self._connection, self._is_overwritten = self._open_connection(self._path), False
             try:
                 chain = self._prepare_connection(is_damaged)
-                self._read_connection = self._open_connection()
+                read_uri = f"{self._path.resolve().as_uri()}?mode=ro"
+                self._read_connection = self._open_connection(read_uri, uri=True)
                 for connection in self._connection, self._read_connection:
                     connection.execute(f"PRAGMA cache_size = {CACHE_PAGE_COUNT}")
-                self._open_inodes = self._list_inodes()
+                self._file_states = self._list_file_states()
             except BaseException:
                 self._connection.close()
                 raise
-            self.is_open = True
+            self.is_open, self._min_record_count = True, chain.confirmed_count
         return chain
 
     def rewrite_intact_chain(self) -> bool:
@@ -261,6 +274,7 @@ class ChainDatabase:
         self, start_index: int, entries: Iterable[Entry], is_confirmed: bool, prune_index: int
     ) -> None:
         """Replace the records from `start_index` on, in one durable transaction."""
+        self._min_record_count = start_index
         with self._open_transaction("FULL") as connection:
             connection.execute("DELETE FROM records WHERE record_index >= ?", (start_index,))
             self._insert_records(entries, is_confirmed)
@@ -306,12 +320,16 @@ class ChainDatabase:
     def close(self) -> None:
         if not self.is_open:
             return
+        with suppress(OSError, StorageError):
+            self._check_files()
         with self._read_lock:
             self.is_open = False
+            if self._is_overwritten:  # The last writer to close would merge the log into the file.
+                self._connection.close()
             self._read_connection.close()
         # Without a write-ahead log, the database is one file that read-only media can serve.
         with suppress(sqlite3.Error, OSError, StorageError):
-            self._check_inodes()
+            self._check_files()
             self._connection.execute("PRAGMA busy_timeout = 0")
             self._connection.execute("PRAGMA synchronous = FULL")
             self._connection.execute("PRAGMA journal_mode = DELETE")
@@ -327,22 +345,49 @@ class ChainDatabase:
             sync_path(self._path.parent)
             sync_path(path.parent)  # If the entry returned, it would replace newer records.
 
-    def _list_inodes(self) -> list[int]:
-        """Return the inodes of the database and its write-ahead log, or [] if one is missing."""
+    def _list_file_states(self) -> list[_FileState]:
+        """Return those of the database and its write-ahead log, or [] if one is missing."""
         with suppress(FileNotFoundError):
-            return [path.stat().st_ino for path in self.paths[:2]]
+            statuses = [path.stat() for path in self.paths[:2]]
+            return [_FileState(item.st_ino, item.st_size, item.st_mtime_ns) for item in statuses]
         return []
 
-    def _check_inodes(self) -> None:
+    def _check_inodes(self) -> list[_FileState]:
         """SQLite keeps writing to a removed file, which no restart would find."""
-        if self._list_inodes() != self._open_inodes:
+        states = self._list_file_states()
+        if [state.inode for state in states] != [state.inode for state in self._file_states]:
             raise StorageError(
                 f"{self._path} or its write-ahead log was removed or replaced while this node ran; "
                 "start the node again, and it copies what it lacks from the other server."
             ).mark_transient()
+        return states
 
-    def _open_connection(self) -> sqlite3.Connection:
-        return sqlite3.connect(self._path, isolation_level=None, check_same_thread=False)
+    def _check_files(self) -> None:
+        """Call between transactions. SQLite would add pages to a file that `cp` has overwritten."""
+        self._is_overwritten |= self._check_inodes() != self._file_states
+        if self._is_overwritten:
+            raise InvalidChainError(f"another process overwrote {self._path} while this node ran")
+
+    def _record_own_write(self) -> None:
+        """Call after a transaction. If the file has changed, another writer may be the cause."""
+        previous_state, self._file_states = self._file_states[0], self._check_inodes()
+        if self._file_states[0] == previous_state:
+            return
+        self._is_overwritten = True
+        with self._read_lock, translate_database_errors(self._path):
+            connection, stop_index = self._read_connection, self._min_record_count
+            start_index = stop_index - RECHECKED_RECORD_COUNT
+            start_index = max(start_index, queries.select_uncopied_indexes(connection).stop)
+            entries = list(queries.select_entries(connection, start_index, stop_index))
+        if len(entries) < stop_index - start_index:
+            raise InvalidChainError(f"another process overwrote {self._path} while this node ran")
+        self._is_overwritten = False
+
+    def _open_connection(self, name: Path | str, **options: Any) -> sqlite3.Connection:
+        connection: sqlite3.Connection = sqlite3.connect(
+            name, isolation_level=None, check_same_thread=False, **options
+        )
+        return connection
 
     def _prepare_connection(self, is_damaged: bool) -> StoredChain:
         connection = self._connection
@@ -384,12 +429,16 @@ class ChainDatabase:
     @contextmanager
     def _open_transaction(self, synchronous: str) -> Iterator[sqlite3.Connection]:
         with translate_database_errors(self._path, is_writer=True):
-            with self._connection as connection:
-                connection.execute(f"PRAGMA synchronous = {synchronous}")
-                connection.execute("BEGIN IMMEDIATE")
-                yield connection
             if self.is_open:
-                self._check_inodes()
+                self._check_files()
+            try:
+                with self._connection as connection:
+                    connection.execute(f"PRAGMA synchronous = {synchronous}")
+                    connection.execute("BEGIN IMMEDIATE")
+                    yield connection
+            finally:
+                if self.is_open:
+                    self._record_own_write()
 
     def _update_prune_index(self, prune_index: int) -> None:
         query = "UPDATE retention SET prune_index = :index WHERE prune_index != :index"
