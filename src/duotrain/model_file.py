@@ -42,6 +42,7 @@ FORMAT_VERSION = 4
 MODEL_FILE_NAME = "model.safetensors"
 CONTINUATION_FILE_NAME = "continuation.safetensors"
 RESULT_FILE_NAME = "result.json"
+BANK_METRICS_FILE_NAME = "bank-metrics.json"
 
 # One JSON document under one key, because safetensors writes several keys in a random order.
 _METADATA_KEY = "duotrain"
@@ -347,7 +348,8 @@ def copy_models(source_directory: Path, directory: Path) -> None:
 
 
 def remove_result(directory: Path) -> None:
-    """Call before the model is replaced, so that no crash leaves the result of another model."""
+    """Call before the model is replaced, so that no crash leaves the metrics of another model."""
+    _remove_file(directory / BANK_METRICS_FILE_NAME)
     _remove_file(directory / RESULT_FILE_NAME)
 
 

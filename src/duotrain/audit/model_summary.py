@@ -10,6 +10,7 @@ import msgspec
 from duotrain.config.job_file import get_job_hash
 from duotrain.errors import ConfigError, DuotrainError
 from duotrain.inference.export import encode_onnx_model
+from duotrain.inspection.formatting import format_model_step
 from duotrain.model_file import MODEL_FILE_NAME, Model, compute_model_digest, read_model
 from duotrain.silo.state_files.release_store import read_export_hash, read_verified_result
 from duotrain.storage.state_directory import translate_os_errors
@@ -27,6 +28,7 @@ class ModelSummary(msgspec.Struct, frozen=True):
         export_hash: The record that the file was written from. Empty if the bank stored none.
         module_fingerprint: Binds the code of the model's `torch` layers. Empty if it has none.
         onnx_hash: The SHA-256 of the model's ONNX export. Empty if it was not built.
+        best_step: With `validation.release_best`, the step of the weights.
     """
 
     job_name: str
@@ -37,6 +39,10 @@ class ModelSummary(msgspec.Struct, frozen=True):
     export_hash: str
     onnx_hash: str = ""
     module_fingerprint: str = ""
+    best_step: int | None = None
+
+    def describe_step(self) -> str:
+        return format_model_step(self.step, self.best_step)
 
 
 class ModelReader:
@@ -61,7 +67,12 @@ class ModelReader:
         hashes = digest, scoring_digest, file_hash, export_hash.hex()
         onnx_hash = self._onnx_hashes.get(scoring_digest, "")
         return ModelSummary(
-            model.job.name, model.step, *hashes, onnx_hash, model.module_fingerprint
+            model.job.name,
+            model.step,
+            *hashes,
+            onnx_hash,
+            model.module_fingerprint,
+            model.best_step,
         )
 
     def _compute_onnx_hash(self, path: Path) -> str:
@@ -120,7 +131,7 @@ def describe_mismatch(path: Path, summaries: Sequence[ModelSummary]) -> str | No
     if digest != expected.digest:
         cause = (
             f"has the digest {digest[:SHORT_HASH_LENGTH]!r}, and the run released "
-            f"{expected.digest[:SHORT_HASH_LENGTH]!r} at step {expected.step}"
+            f"{expected.digest[:SHORT_HASH_LENGTH]!r} at {expected.describe_step()}"
         )
     return f"{path} {cause}"
 

@@ -41,7 +41,8 @@ def list_summary_lines(audit: RunAudit, model_path: Path | None) -> list[str]:
         ]:
             lines.append(f"{label}: {format_names(names)}")
     if model := audit.model:
-        lines.append(f"Released model: {model.job_name}, step {model.step}, digest {model.digest}")
+        step = model.describe_step()
+        lines.append(f"Released model: {model.job_name}, {step}, digest {model.digest}")
     if audit.matches_model_file:
         lines.append(f"{model_path} is the released model.")
     if audit.is_verified:

@@ -586,6 +586,10 @@ class Job(_Spec, frozen=True, kw_only=True):
             "validation.incumbent_score is one score, and cross_entropy has one per class; "
             "remove it",
         )
+        _require_true(
+            (self.validation.incumbent_score or "").strip() != self.data.label.strip(),
+            "validation.incumbent_score names the label; name the column of an existing score",
+        )
 
     def remove_local_keys(self) -> "Job":
         """Return the job without the values that may differ between the parties."""

@@ -16,6 +16,12 @@ def format_names(names: Sequence[str]) -> str:
     return ", ".join(names[:MAX_NAMES_PER_MESSAGE]) + suffix
 
 
+def format_model_step(step: int, best_step: int | None) -> str:
+    """Name the step of a release, and that of its weights if `release_best` chose earlier ones."""
+    is_earlier = best_step not in (None, step)
+    return f"step {step:,}" + (f" (weights of step {best_step:,})" if is_earlier else "")
+
+
 def format_duration(seconds: float) -> str:
     return f"{seconds:.1f} s" if seconds < 60 else str(timedelta(seconds=round(seconds)))
 

@@ -208,7 +208,7 @@ class Launcher:
             if any(node.finished_at is not None for node in orchestrators) and (
                 result := collect_result(
                     self._run,
-                    self._get_replica_names(must_have_finished=committed_step < first_step),
+                    self._list_finished_replicas(),
                     committed_step,
                     first_step,
                     started_at,
@@ -226,11 +226,11 @@ class Launcher:
             for name, path in self._validation_files.items()
         ]
 
-    def _get_replica_names(self, must_have_finished: bool) -> list[list[str]]:
-        """Without a new step, only a replica's exit shows that its data gave its result file."""
+    def _list_finished_replicas(self) -> list[list[str]]:
+        """Only a replica's exit shows that its output files are complete, and from its data."""
         indexes, finished = range(self.options.replica_count), self._supervisor.finished_parties
         names = [[get_replica_name(name, index) for index in indexes] for name in self.silo_files]
-        return [[n for n in group if n in finished or not must_have_finished] for group in names]
+        return [[n for n in group if n in finished] for group in names]
 
     def _create_consortium(self, addresses: list[Address], absent_names: list[str]) -> Consortium:
         has_begun = _has_setup_record(self._run.path)

@@ -13,13 +13,17 @@ from duotrain.commit.record import SERVER_NAMES
 from duotrain.commit.standby_marker import is_standby_directory, set_standby_marker
 from duotrain.errors import ConfigError, StorageError
 from duotrain.launcher.fork_safety import close_after_fork
-from duotrain.model_file import CONTINUATION_FILE_NAME, MODEL_FILE_NAME, RESULT_FILE_NAME
+from duotrain.model_file import (
+    BANK_METRICS_FILE_NAME,
+    CONTINUATION_FILE_NAME,
+    MODEL_FILE_NAME,
+    RESULT_FILE_NAME,
+)
 from duotrain.monitoring.status_files import read_node_status
 from duotrain.runtime.run_end import RUN_END_FILE_NAME
 from duotrain.storage.atomic_file import create_directory
 from duotrain.storage.file_locks import check_lock_support
 from duotrain.storage.state_directory import LOCK_FILE_NAME, translate_os_errors
-from duotrain.training.bank_metrics import BANK_METRICS_FILE_NAME
 from duotrain.training.continued_runs.continuation import IDENTITIES_DIRECTORY_NAME
 
 ORCHESTRATOR, HELPER = SERVER_NAMES

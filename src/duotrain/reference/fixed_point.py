@@ -346,6 +346,9 @@ def run_reference(
         run = run_type(job, silos, executor)
         if plans is None and run.silo_state.model_refusal:
             raise ConfigError(run.silo_state.model_refusal)
+        has_bank_metrics = plans is None and run.is_fixed_point
+        if has_bank_metrics:
+            list(executor.map(SiloData.read_incumbent_scores, silos.values(), silos))
         if on_digests is not None:
             on_digests(run.get_input_digests())
         if on_start is not None:
@@ -357,7 +360,7 @@ def run_reference(
             on_warnings(run.list_profile_warnings())
         last_step = run_immediately(follow_schedule(run, stop_step, plans, on_step, last_kinds))
         result = run.write_outputs(output_directory, last_step)
-        if plans is None and run.silo_state.metrics and run.is_fixed_point:
+        if has_bank_metrics and run.silo_state.metrics:
             run.write_bank_metrics(output_directory)
     return result
 

@@ -83,7 +83,7 @@ def _judge_verification(audit: RunAudit) -> _Answer:
     if audit.is_verified and (model := audit.model):
         return "Yes", (
             f"All {len(states):,} banks repeated the training in a verification run. Each signed "
-            f"that the result is exactly the model of step {model.step:,}, digest "
+            f"that the result is exactly the model of {model.describe_step()}, digest "
             f"{model.digest[:SHORT_HASH_LENGTH]}.{describe_warm_start(audit)}"
         )
     if "failed" in states:
@@ -98,8 +98,8 @@ def _judge_model_file(audit: RunAudit, model_path: Path | None) -> _Answer:
         return "Not shown", f"Only evidence that is not authenticated names {model_path.name}."
     if audit.matches_model_file and audit.model:
         return "Yes", (
-            f"{model_path.name} has the weights and the preprocessing of the model of step "
-            f"{audit.model.step:,}."
+            f"{model_path.name} has the weights and the preprocessing of the model of "
+            f"{audit.model.describe_step()}."
         )
     return "No", f"The evidence does not name {model_path.name}."
 
@@ -107,7 +107,9 @@ def _judge_model_file(audit: RunAudit, model_path: Path | None) -> _Answer:
 def _judge_logs(audit: RunAudit) -> _Answer:
     if any(finding.check in _LOG_CHECKS for finding in audit.findings):
         return "No", "The logs have findings."
-    if sum(party.record_count >= max(audit.record_count, 1) for party in audit.parties) < 2:
+    log_count = sum(party.record_count >= max(audit.record_count, 1) for party in audit.parties)
+    has_later_model = audit.model is not None and audit.model.step > audit.committed_step
+    if log_count < 2 or audit.newer_head_count or has_later_model:
         return "Not shown", "That needs authentic evidence of both servers, up to the last step."
     return "Yes", (
         f"Both logs have the same {audit.committed_step:,} steps, with none skipped or doubled, "

@@ -32,6 +32,9 @@ def create_profile_section(state_directory: Path, setup_hash: bytes) -> list[Ele
     has_own_baseline = not profile.baseline or (setup_hash and profile.setup_hash)
     if not (profile.table_digest and digest_file.has_digest() and has_own_baseline):
         elements.append(create_note("No stored digest ties this profile to the run."))
+    if setup_hash and not (profile.setup_hash or profile.baseline):
+        note = "This profile lacks the comparison with the other banks, and its warnings."
+        elements.append(create_note(note))
     baselines = {name: format_number_profile(column) for name, column in profile.baseline.items()}
     for file_kind, table in profile.get_tables().items():
         rows = [

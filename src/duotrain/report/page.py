@@ -16,7 +16,7 @@ from duotrain.commit.record import SERVER_NAMES
 from duotrain.inspection.formatting import format_metric
 from duotrain.inspection.status import RunStatus, get_party_status
 from duotrain.launcher.run_directory import RunDirectory
-from duotrain.model_file import read_result
+from duotrain.model_file import Model, compute_model_digest
 from duotrain.monitoring.status_files import PROGRESS_FILE, read_events, read_json_lines
 from duotrain.nn.metrics.metric_bounds import BOUND_NAMES
 from duotrain.report.charts import Points, create_line_chart
@@ -24,8 +24,7 @@ from duotrain.report.conclusion import create_conclusion, list_party_rows, list_
 from duotrain.report.data_profile import create_profile_section
 from duotrain.report.markup import create_element, create_note, create_table
 from duotrain.report.released_model import confirm_validations, describe_released_model
-from duotrain.silo.state_files.validation_log import VALIDATION_FILE_NAME
-from duotrain.storage.atomic_file import PUBLIC_MODE
+from duotrain.silo.state_files.validation_log import VALIDATION_FILE_NAME, read_validations
 from duotrain.storage.output_file import replace_file
 from duotrain.training.bank_metrics import read_bank_metrics
 
@@ -89,7 +88,7 @@ def write_report_page(
     validations = _read_validations(state_directory)  # A chain that is read later has them all.
     nodes = read_evidence([*directories, *filter(has_evidence, bank_directories)])
     audit = audit_run(nodes, consortium_path, model_path, factories)
-    model_rows, model_findings = describe_released_model(state_directory, nodes)
+    model_rows, model_findings, model = describe_released_model(state_directory, nodes)
     confirmed, validation_findings = confirm_validations(state_directory, nodes, validations)
     audit.add_findings(model_findings + validation_findings)
     setup_hashes = (node.setup_hash for node in nodes if node.directory == directories[0])
@@ -99,8 +98,8 @@ def write_report_page(
         "Run": _create_summary(status, model_rows + list_run_identifiers(audit)),
         "Parties": _create_long_table(_PARTY_HEADERS, list_party_rows(audit)),
         "Audit": _create_audit(audit),
-        "Validation": _create_validation(validations, confirmed, status.party),
-        "Released model": _create_bank_metrics(state_directory),
+        "Validation": _create_validation(validations, confirmed, status.party, model),
+        "Released model": _create_bank_metrics(state_directory, model),
         "Data": create_profile_section(state_directory, next(setup_hashes, b"")),
         "Throughput": _create_throughput(state_directory),
         "Stalls by party": _create_stalls(events),
@@ -125,7 +124,7 @@ def write_page(output_path: Path, title: str, sections: dict[str, list[Element]]
         create_element("style", _STYLE),
     )
     page = tostring(create_element("html", head, body, lang="en"), "utf-8", method="html")
-    replace_file(output_path, b"<!DOCTYPE html>\n" + page + b"\n", PUBLIC_MODE)
+    replace_file(output_path, b"<!DOCTYPE html>\n" + page + b"\n")
 
 
 def _read_node_events(directories: Sequence[Path]) -> Events:
@@ -146,31 +145,34 @@ def _create_summary(status: RunStatus, model_rows: list[tuple[str, str]]) -> lis
 
 
 def _read_validations(state_directory: Path) -> list[dict[str, Any]]:
-    keys = "step", "own", "consortium", "curve"
-    entries = read_json_lines(state_directory / VALIDATION_FILE_NAME, keys)
+    entries = read_validations(state_directory)
     return [entry for entry in entries if entry["curve"].keys() >= {"recall", "precision"}]
 
 
 def _create_validation(
-    validations: list[dict[str, Any]], confirmed: list[dict[str, Any]] | None, party_name: str
+    validations: list[dict[str, Any]],
+    confirmed: list[dict[str, Any]] | None,
+    party_name: str,
+    model: Model | None,
 ) -> list[Element]:
     if not validations:
         return [create_note("No validation has run. Only silos see metrics.")]
     if confirmed is None:
         note = "These metrics are unconfirmed: add a server's current evidence to the report."
-        return [create_note(note), *_create_metrics(validations, party_name)]
+        return [create_note(note), *_create_metrics(validations, party_name, model)]
     if not confirmed:
         return [create_note(f"The servers' evidence has no entry of {VALIDATION_FILE_NAME}.")]
-    return _create_metrics(confirmed, party_name)
+    return _create_metrics(confirmed, party_name, model)
 
 
-def _create_bank_metrics(state_directory: Path) -> list[Element]:
-    model_digest, elements = str(read_result(state_directory).get("model_digest")), []
+def _create_bank_metrics(state_directory: Path, model: Model | None) -> list[Element]:
+    model_digest, elements = compute_model_digest(model.tensors) if model else "", []
     for name, bank in read_bank_metrics(state_directory, model_digest).items():
         columns = {f"Model on the rows of {name}": bank.model}
         if bank.incumbent:
             columns["Model on the incumbent's rows"] = bank.model_on_incumbent_rows
-            columns["Incumbent score"] = bank.incumbent
+            suffix = f" ({bank.incumbent_column})" if bank.incumbent_column else ""
+            columns[f"Incumbent score{suffix}"] = bank.incumbent
         rows = [
             [metric, *(format_metric(metrics, metric) for metrics in columns.values())]
             for metric in _BANK_METRIC_NAMES
@@ -182,11 +184,21 @@ def _create_bank_metrics(state_directory: Path) -> list[Element]:
     ]
 
 
-def _create_metrics(validations: list[dict[str, Any]], party_name: str) -> list[Element]:
+def _create_metrics(
+    validations: list[dict[str, Any]], party_name: str, model: Model | None
+) -> list[Element]:
+    """The table and the curve are those of the released weights, or else of the newest entry."""
     entries = {entry["step"]: entry for entry in validations}
-    last = entries[max(entries)]
+    weight_step = (model.best_step or model.step) if model else None
+    is_released = weight_step in entries
+    shown = entries[weight_step if is_released else max(entries)]
+    note = (
+        "These are the metrics of the released weights."
+        if is_released
+        else "These are not the metrics of a released model."
+    )
     labels = {"consortium": "Whole consortium", "own": f"Rows of {party_name}"}
-    if last["own"].get("row_count") and "loss" not in last["own"]:
+    if shown["own"].get("row_count") and "loss" not in shown["own"]:
         del labels["own"]  # The job hides its logits, so the silo has no metrics of its own.
 
     def get_series(metric: str) -> dict[str, Points]:
@@ -199,23 +211,25 @@ def _create_metrics(validations: list[dict[str, Any]], party_name: str) -> list[
             for scope, label in labels.items()
         }
 
-    curve = last["curve"]
+    # Release 0.3.0 logged the share of positive rows as the only point of an evaluation's curve.
+    points = list(zip(shown["curve"]["recall"], shown["curve"]["precision"], strict=True))
     charts: list[tuple[str, str, dict[str, Points]]] = [
         ("Loss", "step", get_series("loss")),
         ("Average precision", "step", get_series("average_precision")),
         (
-            f"Consortium's precision against recall at step {last['step']:,}",
+            f"Consortium's precision against recall at step {shown['step']:,}",
             "recall",
-            {"consortium": list(zip(curve["recall"], curve["precision"], strict=True))},
+            {"consortium": points if len(points) > 1 else []},
         ),
     ]
     rows = [
-        [metric, *(format_metric(last[scope], metric) for scope in labels)]
-        for metric in last["consortium"]
+        [metric, *(format_metric(shown[scope], metric) for scope in labels)]
+        for metric in shown["consortium"]
         if metric not in BOUND_NAMES
     ]
     return [
-        create_table((f"Metric at step {last['step']:,}", *labels.values()), rows),
+        create_table((f"Metric at step {shown['step']:,}", *labels.values()), rows),
+        create_note(note),
         *(create_line_chart(*chart) for chart in charts if any(chart[2].values())),
     ]
 

@@ -2,32 +2,39 @@
 
 from collections.abc import Sequence
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 from duotrain.audit.evidence import Finding, NodeEvidence
 from duotrain.commit.chain import Entry
 from duotrain.errors import ConfigError
-from duotrain.model_file import MODEL_FILE_NAME, compute_model_digest, read_model
+from duotrain.inspection.formatting import format_model_step
+from duotrain.model_file import MODEL_FILE_NAME, Model, compute_model_digest, read_model
 from duotrain.silo.state_files.release_store import read_export_hash, read_verified_result
 from duotrain.silo.state_files.validation_log import VALIDATION_FILE_NAME
 
 _TITLE = "Released model"
 
 
-def describe_released_model(
-    state_directory: Path, nodes: Sequence[NodeEvidence]
-) -> tuple[list[tuple[str, str]], list[Finding]]:
-    """Return the summary's rows, and a finding if the file contradicts the evidence of `nodes`.
+class ReleasedModel(NamedTuple):
+    """The summary's rows, and a finding if the model file contradicts the evidence.
 
-    The rows describe the model only if its export record is the silo's head or in its chain.
+    `model` is None unless the directory has the intact outputs of an export, without a finding.
     """
+
+    rows: list[tuple[str, str]]
+    findings: list[Finding]
+    model: Model | None = None
+
+
+def describe_released_model(state_directory: Path, nodes: Sequence[NodeEvidence]) -> ReleasedModel:
+    """The rows describe the model only if its export record is the silo's head or in its chain."""
     path = state_directory / MODEL_FILE_NAME
     if not path.exists():
-        return [], []
+        return ReleasedModel([], [])
 
-    def refuse_model(cause: str) -> tuple[list[tuple[str, str]], list[Finding]]:
+    def refuse_model(cause: str) -> ReleasedModel:
         message = f"{path} {cause}; finish the run with this silo, which then writes it again"
-        return [(_TITLE, "none; see the audit")], [Finding("model", message)]
+        return ReleasedModel([(_TITLE, "none; see the audit")], [Finding("model", message)])
 
     export_hash = read_export_hash(state_directory)
     try:
@@ -39,16 +46,20 @@ def describe_released_model(
     record_hashes = {entry.record_hash for entry in _find_own_chain(state_directory, nodes)}
     if export_hash not in record_hashes | {_find_head_hash(state_directory, nodes)}:
         if not export_hash:
-            return [(_TITLE, f"unconfirmed: nothing ties {path.name} to a record of this run")], []
+            text = f"unconfirmed: nothing ties {path.name} to a record of this run"
+            return ReleasedModel([(_TITLE, text)], [], model)
         if record_hashes:
             return refuse_model("is from another run, or from before a rewind")
-        return [(_TITLE, "unconfirmed: add a server's current evidence to the report")], []
-    return [
+        text = "unconfirmed: add a server's current evidence to the report"
+        return ReleasedModel([(_TITLE, text)], [], model)
+    step = format_model_step(model.step, model.best_step)
+    rows = [
         ("Job", f"{model.job.name} ({model.job.mode} mode)"),
         ("Label", model.job.data.label),
         ("Input columns", ", ".join([*model.job.data.numeric, *model.job.data.categorical])),
-        (_TITLE, f"step {model.step:,}, digest {compute_model_digest(model.tensors)}"),
-    ], []
+        (_TITLE, f"{step}, digest {compute_model_digest(model.tensors)}"),
+    ]
+    return ReleasedModel(rows, [], model)
 
 
 def confirm_validations(

@@ -48,8 +48,10 @@ class SiloInputs:
 
 
 async def scan_inputs(options: NodeOptions, data: SiloData, warm_start_digest: bytes) -> SiloInputs:
-    """Scan the data files, and publish their profile."""
+    """Scan the data files, read any incumbent scores from them, and publish their profile."""
     summary = await run_in_daemon_thread(data.scan_files)
+    if options.job.validation.incumbent_score:
+        await run_in_daemon_thread(lambda: data.read_incumbent_scores(options.identity.name))
     storage_key = options.identity.storage_key
     table_digest = compute_table_digest(storage_key, summary.content_digest, warm_start_digest)
     profile_log = ProfileLog(options.job, options.state_directory, summary, table_digest)

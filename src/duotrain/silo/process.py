@@ -36,7 +36,7 @@ from duotrain.silo.executor.messages import (
     ExecutorSettings,
 )
 from duotrain.silo.exit_gate import ExitGate
-from duotrain.silo.final_metrics import needs_final_metrics, store_final_metrics
+from duotrain.silo.final_metrics import store_final_metrics
 from duotrain.silo.follower import SiloFollower
 from duotrain.silo.inputs import SiloInputs, scan_inputs
 from duotrain.silo.node import SiloNode
@@ -172,7 +172,7 @@ class Silo:
         loops: list[Awaitable[VersionChange | None]] = [
             run_sessions(),
             computation.run_executors(),
-            self._end_run(inputs, computation),
+            self._end_run(inputs, is_finished),
             sync_heads(heads, options.state_directory, node.changes, self._sync_pool),
             retry_write_periodically(node.monitor, follower.releases.write_changes),
         ]
@@ -180,8 +180,6 @@ class Silo:
             loops.append(exit_gate.limit_fallback(VersionChange(SETUP_VERSION)))
         elif setup_refusal and options.job.setup_version == SETUP_VERSION:
             loops.append(exit_gate.limit_fallback(HaltError(setup_refusal)))
-        if is_finished:  # An earlier process stored the final model, for the same data.
-            loops.append(wait_until_idle(self._is_needed, options.linger_seconds))
         if is_finished and (head := heads.head):
             node.monitor.record_commit(head.step)
         role_loops = [loop for finder in finders for loop in finder.list_loops()]
@@ -225,15 +223,19 @@ class Silo:
         roles = [connection.peer_role for connection in connections]
         return "orchestrator" in roles or not self._node.follower.outputs.export_hash
 
-    async def _end_run(self, inputs: SiloInputs, computation: SiloComputation) -> None:
-        """Answer Finish after the final metrics, because `local` then stops every node."""
-        exit_gate, changes = self._node.exit_gate, self._node.changes
-        while exit_gate.finish_sender is None:
-            await changes.wait_for_change()
-        if computation.context and needs_final_metrics(computation.context):
-            await changes.wait_until(lambda: inputs.has_open_tables)
-            await store_final_metrics(computation.context, self._report_scoring_progress)
-        exit_gate.finish_sender.send(messages.Finished())
+    async def _end_run(self, inputs: SiloInputs, is_finished: bool) -> None:
+        """The only successful exit. Finish is answered last, because the servers then exit.
+
+        With is_finished, an earlier process stored the final model, so no Finish may come.
+        """
+        node, exit_gate = self._node, self._node.exit_gate
+        ends = [node.changes.wait_until(lambda: exit_gate.finish_sender is not None)]
+        if is_finished:
+            ends.append(wait_until_idle(self._is_needed, node.options.linger_seconds))
+        await run_first(*ends)
+        await store_final_metrics(node, inputs, self._report_scoring_progress)
+        if sender := exit_gate.finish_sender:
+            sender.send(messages.Finished())
         exit_gate.request_exit(None)
         await asyncio.Event().wait()
 

@@ -90,6 +90,20 @@ async def run_first(*awaitables: Awaitable[Any]) -> Any:
     return await _Scope(awaitables, ends_at_result=True).join_children()
 
 
+async def run_with_heartbeat(
+    awaitable: Awaitable[Result], send_heartbeat: Callable[[], None], interval_seconds: float = 0.1
+) -> Result:
+    """Return the result of `awaitable`, and call `send_heartbeat` periodically until then."""
+
+    async def send_heartbeats() -> None:
+        while True:
+            send_heartbeat()
+            await asyncio.sleep(interval_seconds)
+
+    result: Result = await run_first(awaitable, send_heartbeats())
+    return result
+
+
 async def run_window(run_index: Callable[[int], Awaitable[None]], count: int, size: int) -> None:
     """Start run_index(0) to run_index(count - 1) in order, at most size of them at a time."""
     indexes = iter(range(count))

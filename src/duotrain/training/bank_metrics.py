@@ -3,7 +3,7 @@
 The bank computes them alone, after the run, so they do not depend on what the protocol reveals.
 """
 
-import logging
+import hashlib
 from collections.abc import Generator, Iterable, Iterator, Mapping
 from concurrent.futures import Executor
 from dataclasses import dataclass, field
@@ -13,11 +13,18 @@ from typing import Literal
 import msgspec
 import numpy as np
 
-from duotrain.config.job import DataSpec, Job, LinearSpec, ModelSpec, MseSpec, TrainingSpec
+from duotrain.config.job import Job, MseSpec
+from duotrain.config.job_file import get_job_hash
 from duotrain.data.preparation.row_set import RowSet
 from duotrain.data.rows import Rows
-from duotrain.errors import ConfigError, DataError
-from duotrain.model_file import MODEL_FILE_NAME, Model, compute_model_digest, read_model
+from duotrain.errors import ConfigError
+from duotrain.model_file import (
+    BANK_METRICS_FILE_NAME,
+    MODEL_FILE_NAME,
+    Model,
+    compute_model_digest,
+    read_model,
+)
 from duotrain.nn.losses import standardize_targets
 from duotrain.nn.metrics.exact_ranking import ExactRanking
 from duotrain.nn.metrics.summary import compute_metrics, get_summary_size, summarize_scores
@@ -27,25 +34,44 @@ from duotrain.training.model import SplitModel
 from duotrain.training.released_scores import ReleasedScores
 from duotrain.training.silo_rows.silo_data import SiloData
 
-BANK_METRICS_FILE_NAME = "bank-metrics.json"
+_INCUMBENT_BLOCK_ROW_COUNT = 2**16
 
 
 class BankMetrics(msgspec.Struct, omit_defaults=True):
-    """`incumbent` and `model_on_incumbent_rows` cover the rows that have an incumbent score."""
+    """`incumbent` and `model_on_incumbent_rows` cover the rows that have an incumbent score.
+
+    `input_digest` is that of `compute_input_digest`. It is empty in the files of release 0.3.0.
+    """
 
     model: dict[str, int | float]
     incumbent: dict[str, int | float] = {}
     model_on_incumbent_rows: dict[str, int | float] = {}
+    incumbent_column: str = ""
+    input_digest: str = ""
 
 
 class _MetricsFile(msgspec.Struct):
     format_version: Literal[1]
     model_digest: str
     banks: dict[str, BankMetrics]
+    checksum: str = ""
+
+    def compute_checksum(self) -> str:
+        return hashlib.sha256(msgspec.json.encode([self.model_digest, self.banks])).hexdigest()
+
+
+def compute_input_digest(job: Job, data: SiloData) -> str:
+    """Return the SHA-256 of everything that a bank's metrics depend on, besides the model."""
+    score_digests = [column.digest for column in data.incumbent_scores]
+    column_name = job.validation.incumbent_score or ""
+    inputs = get_job_hash(job), data.file_digests, data.holdout.bitmap, column_name, score_digests
+    return hashlib.sha256(msgspec.msgpack.encode(inputs)).hexdigest()
 
 
 def write_bank_metrics(directory: Path, model_digest: str, banks: dict[str, BankMetrics]) -> None:
-    content = msgspec.json.encode(_MetricsFile(1, model_digest, banks))
+    document = _MetricsFile(1, model_digest, banks)
+    document.checksum = document.compute_checksum()
+    content = msgspec.json.encode(document)
     replace_file(directory / BANK_METRICS_FILE_NAME, msgspec.json.format(content, indent=2) + b"\n")
 
 
@@ -54,9 +80,10 @@ def read_bank_metrics(directory: Path, model_digest: str) -> dict[str, BankMetri
     try:
         content = (directory / BANK_METRICS_FILE_NAME).read_bytes()
         document = msgspec.json.decode(content, type=_MetricsFile)
-    except (OSError, msgspec.DecodeError):
+    except (OSError, msgspec.DecodeError, UnicodeDecodeError):
         return {}
-    return document.banks if document.model_digest == model_digest else {}
+    is_intact = document.checksum in ("", document.compute_checksum())
+    return document.banks if is_intact and document.model_digest == model_digest else {}
 
 
 def merge_bank_metrics(sources: Iterable[Path], directory: Path, model_digest: str) -> None:
@@ -84,7 +111,7 @@ def evaluate_banks(
     """Write the metrics of the model in `directory`, given each bank's data and row indexes."""
     released = read_model(directory / MODEL_FILE_NAME)
     names = [name for name, (_, indexes) in banks.items() if len(indexes)]
-    evaluations = {name: BankEvaluation(model, released, name, *banks[name]) for name in names}
+    evaluations = {name: BankEvaluation(model, released, *banks[name]) for name in names}
     list(executor.map(lambda item: list(item.iterate_chunks()), evaluations.values()))
     metrics = {name: item.metrics for name, item in evaluations.items()}
     write_bank_metrics(directory, compute_model_digest(released.tensors), metrics)
@@ -96,7 +123,6 @@ class BankEvaluation:
 
     model: SplitModel
     released: Model
-    silo_name: str
     data: SiloData
     indexes: RowSet
     metrics: BankMetrics = field(default_factory=lambda: BankMetrics({}))
@@ -107,19 +133,15 @@ class BankEvaluation:
         yield from map(scores.add_chunk, self.data.iterate_chunks(self.indexes))
         self.metrics.model = yield from scores.compute_metrics()
         del scores  # This frees its temporary file.
-        if not (column_name := self.model.job.validation.incumbent_score):
-            return
-        try:
-            yield from self._compare_scores(column_name)
-        except DataError as error:
-            logger = logging.getLogger(__name__)
-            logger.warning("%s has no incumbent metrics: %s", self.silo_name, error)
+        self.metrics.input_digest = compute_input_digest(self.model.job, self.data)
+        if self.data.incumbent_scores:
+            yield from self._compare_scores()
 
-    def _compare_scores(self, column_name: str) -> Iterator[None]:
+    def _compare_scores(self) -> Iterator[None]:
         job, directory = self.model.job, self.data.cache_directory
         scores = ReleasedScores(self.model, self.released, directory)
         incumbent = _IncumbentScores(job, directory)
-        for indexes, values in _iterate_column(job, self.data, column_name, self.indexes):
+        for indexes, values in _iterate_incumbent_scores(self.data, self.indexes):
             yield
             for chunk in self.data.iterate_chunks(indexes):
                 scores.add_chunk(chunk)
@@ -127,6 +149,7 @@ class BankEvaluation:
                 values = values[len(chunk.rows) :]
                 yield
         if incumbent.row_count:
+            self.metrics.incumbent_column = job.validation.incumbent_score or ""
             self.metrics.model_on_incumbent_rows = yield from scores.compute_metrics()
             self.metrics.incumbent = yield from incumbent.compute_metrics()
 
@@ -157,21 +180,14 @@ class _IncumbentScores:
         return {"row_count": self.row_count, "positive_count": self._positive_count, **metrics}
 
 
-def _iterate_column(
-    job: Job, data: SiloData, name: str, indexes: RowSet
-) -> Iterator[tuple[Words, Floats]]:
-    """Yield in parts those of `indexes` that have a value in a number column, and the values."""
-    from duotrain.data.readers.reader import read_values
-
-    column_job = Job(
-        data=DataSpec(job.data.label, (name,)),
-        model=ModelSpec(server=(LinearSpec(1),), loss=job.model.loss),
-        training=TrainingSpec(batch_size=1, steps=1),
-    )
-    start = 0
-    for batch in (batch for path in data.list_paths() for batch in read_values(column_job, path)):
-        rows = indexes.list_rows_between(start, start + len(batch))
-        values = batch.values[0, rows - start]
-        has_value = ~np.isnan(values)
-        yield rows[has_value], values[has_value]
-        start += len(batch)
+def _iterate_incumbent_scores(data: SiloData, indexes: RowSet) -> Iterator[tuple[Words, Floats]]:
+    """Yield in parts those of `indexes` that have an incumbent score, and the scores."""
+    offset = 0
+    for values, _ in data.incumbent_scores:
+        for start in range(0, len(values), _INCUMBENT_BLOCK_ROW_COUNT):
+            stop = min(start + _INCUMBENT_BLOCK_ROW_COUNT, len(values))
+            rows = indexes.list_rows_between(offset + start, offset + stop)
+            scores = values[rows - offset]
+            has_score = ~np.isnan(scores)
+            yield rows[has_score], scores[has_score]
+        offset += len(values)

@@ -137,7 +137,7 @@ def test_evaluation_gives_the_reference_metrics_and_no_histogram(tmp_path):
     assert banks == expected_banks
     assert banks["bank-001"]["incumbent"]["row_count"] == 200
     entry = json.loads((second.run_directory / "bank-000/validation.jsonl").read_text())
-    assert entry["curve"]["recall"] == [1.0]
+    assert entry["curve"] == {"recall": [], "precision": []}
 
 
 def test_release_at_step_0_evaluates_no_warm_start_without_consent(tmp_path):

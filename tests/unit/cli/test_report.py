@@ -42,6 +42,7 @@ def test_names_stay_text_and_the_page_loads_nothing(invoke, tmp_path):
     asyncio.run(record_history())
     entry = {
         "step": 1,
+        "attempt": "ab",
         "own": {"row_count": 3, "loss": 0.5},
         "consortium": {"row_count": 9, "loss": 0.25, "average_precision": 0.75},
         "curve": {"recall": [0.5, 1.0], "precision": [1.0, 0.5]},

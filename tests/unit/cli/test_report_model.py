@@ -1,5 +1,6 @@
 """The report describes only a model that the run's own records released."""
 
+import json
 import shutil
 
 import pytest
@@ -105,7 +106,7 @@ def test_profile_of_an_earlier_release_is_shown_with_a_note(tmp_path):
 
 
 @pytest.mark.cluster
-def test_profile_of_another_run_or_of_refused_files_is_omitted_until_a_restart(tmp_path):
+def test_profile_of_another_run_is_omitted_and_refused_files_do_not_replace_it(tmp_path):
     workspace, other = (create_workspace(tmp_path / name, (300, 100)) for name in ("own", "other"))
     directory = workspace.run_directory / "bank-000"
 
@@ -121,13 +122,28 @@ def test_profile_of_another_run_or_of_refused_files_is_omitted_until_a_restart(t
         assert "Training file" not in page
 
     check_own_profile()
+    profile = (directory / "profile.json").read_bytes()
+    write_silos(workspace.data_directory, create_table(300, seed=1), (300,))
+    with pytest.raises(DuotrainError, match="data differs"):
+        workspace.run_cluster()
+    assert (directory / "profile.json").read_bytes() == profile
+    shutil.copy(other.data_directory / "bank-000.parquet", workspace.data_directory)
+    check_own_profile()
+    assert (directory / "profile.json").read_bytes() == profile
+    assert "lacks the comparison" not in create_report(directory)
     other.run_cluster()
     shutil.copy(other.run_directory / "bank-000" / "profile.json", directory)
     check_omitted_profile()
     check_own_profile()
-    write_silos(workspace.data_directory, create_table(300, seed=1), (300,))
-    with pytest.raises(DuotrainError, match="data differs"):
-        workspace.run_cluster()
-    check_omitted_profile()
-    shutil.copy(other.data_directory / "bank-000.parquet", workspace.data_directory)
-    check_own_profile()
+    assert "lacks the comparison" in create_report(directory)
+
+
+def test_curve_with_one_point_is_not_drawn(tmp_path):
+    directory = extract_silo(RUN_NAME, tmp_path)
+    assert "precision against recall" in create_report(directory)
+    path = directory / "validation.jsonl"
+    curve = {"curve": {"recall": [1.0], "precision": [0.1]}}
+    lines = [json.dumps(json.loads(line) | curve) for line in path.read_text().splitlines()]
+    path.write_text("\n".join(lines))
+    page = create_report(directory)
+    assert ("Metric at step" in page, "precision against recall" in page) == (True, False)

@@ -430,6 +430,8 @@ def test_report_needs_the_whole_log_of_each_server(run, invoke):
     assert read_answers(invoke, RUN / BANK, paths[:2])[2] == "Yes"
     stale_path = write_edited_evidence("helper", "stale.json", truncate_chain)
     assert read_answers(invoke, RUN / BANK, [paths[0], stale_path])[2] == "Not shown"
+    other_path = write_edited_evidence("orchestrator", "other.json", truncate_chain)
+    assert read_answers(invoke, RUN / BANK, [other_path, stale_path])[2] == "Not shown"
 
     def rename_directory(node):
         node.directory_id, node.fingerprints = "other", node.fingerprints[:0]

@@ -62,6 +62,18 @@ def test_torn_entry_is_rewritten(chain, line_index):
     assert get_path(chain).read_bytes() == content
 
 
+def test_entry_with_a_changed_digit_is_rewritten(chain):
+    with chain.open_follower() as follower:
+        chain.apply_records(follower, range(7))
+    content = bytearray(expected := get_path(chain).read_bytes())
+    content[content.index(b'"row_count":') + len(b'"row_count":')] ^= 1
+    get_path(chain).write_bytes(content)
+    with chain.open_follower() as follower:
+        assert follower.validations.get_extent()[0] == 2
+        chain.apply_records(follower, range(7))
+    assert get_path(chain).read_bytes() == expected
+
+
 def test_rewinding_silo_requests_every_validation(chain):
     with chain.open_follower() as follower:
         chain.apply_records(follower, range(7))

@@ -270,8 +270,8 @@ def test_bank_metrics_match_scikit_learn_and_omit_rows_without_an_incumbent_scor
     bank = json.loads((evaluation.run_directory / "bank-metrics.json").read_text())["banks"][
         "bank-000"
     ]
-    predicted = predict_scores(evaluation)
-    assert {key: item["average_precision"] for key, item in bank.items()} == pytest.approx(
+    predicted, keys = predict_scores(evaluation), ("model", "model_on_incumbent_rows", "incumbent")
+    assert {key: bank[key]["average_precision"] for key in keys} == pytest.approx(
         {
             "model": average_precision_score(labels[:300], predicted),
             "model_on_incumbent_rows": average_precision_score(labels[50:300], predicted[50:]),

@@ -94,6 +94,7 @@ def build_onnx_model(model: Model) -> onnx.ModelProto:
         "numeric_columns": json.dumps(job.data.numeric),
         "categorical_columns": json.dumps(sorted(job.data.categorical)),
         "step": str(model.step),
+        **({} if model.best_step is None else {"best_step": str(model.best_step)}),
         "model_digest": compute_model_digest(model.tensors),
     }
     helper.set_model_props(result, properties)

@@ -169,9 +169,9 @@ def get_curve(job: Job, summary: Words) -> dict[str, list[float]]:
     """Return at most 200 points of the precision-recall curve, in order of increasing recall.
 
     With several classes, the curve pools all one-against-rest decisions. Both lists are empty
-    without ranking metrics, and unless there are positive and negative rows.
+    without ranking metrics, in an evaluation, and unless there are positive and negative rows.
     """
-    if _has_ranking_metrics(job):
+    if _has_ranking_metrics(job) and not job.training.is_evaluation:
         curve = build_ranking_curve(get_histograms(job, summary).sum(axis=0))
         if curve.has_both_classes:
             levels = np.arange(1, _CURVE_POINT_COUNT + 1) / _CURVE_POINT_COUNT

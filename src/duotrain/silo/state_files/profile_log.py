@@ -10,7 +10,9 @@ import numpy as np
 
 from duotrain.config.job import Job
 from duotrain.data.statistics import Statistics
-from duotrain.monitoring.status_files import write_atomically
+from duotrain.errors import StorageError
+from duotrain.silo.state_files.table_digest import TableDigestFile
+from duotrain.storage.output_file import replace_file
 from duotrain.system.concurrency import run_in_daemon_thread
 from duotrain.training.silo_rows.silo_data import DataSummary
 from duotrain.training.silo_rows.silo_profile import (
@@ -33,7 +35,10 @@ class ProfileLog:
         self._published: SiloProfile | None = None
 
     async def publish_profile(self) -> None:
-        await self._publish(lambda: restore_baseline(self._summary.profile, self._state_directory))
+        """Other files than the run's are only logged: their profile must not replace the run's."""
+        directory = self._state_directory
+        is_stored = not TableDigestFile(directory, self._table_digest).has_other_digest()
+        await self._publish(lambda: restore_baseline(self._summary.profile, directory), is_stored)
 
     async def publish_comparison(
         self,
@@ -50,21 +55,22 @@ class ProfileLog:
             warnings = profile.warnings + holdout_warnings
             return msgspec.structs.replace(profile, warnings=warnings, setup_hash=setup_hash)
 
-        await self._publish(create_profile)
+        await self._publish(create_profile, is_stored=True)
 
-    async def _publish(self, create_profile: Callable[[], SiloProfile]) -> None:
+    async def _publish(self, create_profile: Callable[[], SiloProfile], is_stored: bool) -> None:
         """The thread outlives a halt, so lines that it logged could follow the error message."""
-        text = await run_in_daemon_thread(lambda: self._write_profile(create_profile()))
+        text = await run_in_daemon_thread(lambda: self._write_profile(create_profile(), is_stored))
         with contextlib.suppress(OSError):
             sys.stderr.write(text)
 
-    def _write_profile(self, profile: SiloProfile) -> str:
+    def _write_profile(self, profile: SiloProfile, is_stored: bool) -> str:
         """Return the lines that have not been logged."""
         profile = msgspec.structs.replace(profile, table_digest=self._table_digest)
         previous, self._published = self._published, profile
-        with contextlib.suppress(OSError):
-            path = self._state_directory / PROFILE_FILE_NAME
-            write_atomically(path, msgspec.json.encode(profile), mode=0o600)
+        if is_stored:
+            with contextlib.suppress(StorageError):
+                path = self._state_directory / PROFILE_FILE_NAME
+                replace_file(path, msgspec.json.encode(profile))
         logged_lines = set(_list_log_lines(previous) if previous else ())
         return "".join(line for line in _list_log_lines(profile) if line not in logged_lines)
 

@@ -1,6 +1,7 @@
 """A silo's validation.jsonl, with one line for each validation record of the chain."""
 
 import contextlib
+import hashlib
 from collections.abc import Iterable
 from pathlib import Path
 from typing import Any
@@ -11,7 +12,7 @@ from duotrain.config.job import Job
 from duotrain.errors import DiskFullError
 from duotrain.nn.metrics.summary import compute_metrics, get_curve
 from duotrain.ring.types import Words
-from duotrain.storage.atomic_file import PUBLIC_MODE, sync_path
+from duotrain.storage.atomic_file import sync_path
 from duotrain.storage.output_file import replace_file
 from duotrain.storage.state_directory import translate_os_errors
 from duotrain.storage.state_file import StateFile
@@ -19,6 +20,7 @@ from duotrain.storage.state_file import StateFile
 VALIDATION_FILE_NAME = "validation.jsonl"
 REWOUND_VALIDATION_FILE_NAME = "validation-before-rewind.jsonl"
 OWN_METRICS_FILE_NAME = "own-metrics.v1"
+_CHECKSUM_PREFIX = b',"checksum":"'
 
 
 class _Entry(msgspec.Struct, frozen=True):
@@ -61,11 +63,13 @@ class ValidationLog:
     def replace_own_metrics(self, step: int, own: dict[str, float]) -> None:
         """Durably replace the bank's own metrics in the entry of `step`."""
         self.write_entries()
+        stored_entries = _read_entries(self._path)[0]
         entries = [
             msgspec.structs.replace(entry, own=own) if entry.step == step else entry
-            for entry in _read_entries(self._path)[0]
+            for entry in stored_entries
         ]
-        _write_entries(self._path, entries)
+        if entries != stored_entries:
+            _write_entries(self._path, entries)
 
     def store_own_metrics(self, attempt_id: bytes, own: dict[str, float]) -> None:
         """Call before the silo sends its term, because the record may commit after its exit."""
@@ -123,7 +127,7 @@ class ValidationLog:
         if self._steps:
             entries = _read_entries(self._rewound_path)[0] + _read_entries(self._path)[0]
             _write_entries(self._rewound_path, entries)
-            replace_file(self._path, b"", PUBLIC_MODE)
+            replace_file(self._path, b"")
             self._own_metrics |= {entry.attempt: entry.own for entry in entries}
             self._steps, self._last_step = {}, 0
 
@@ -135,7 +139,7 @@ def _read_entries(path: Path) -> tuple[list[_Entry], bool]:
         lines = path.read_bytes().splitlines(keepends=True)
         with contextlib.suppress(OSError):
             sync_path(path)
-    for line in lines:
+    for line in filter(_has_valid_checksum, lines):
         with contextlib.suppress(msgspec.DecodeError, ValueError):
             entry = msgspec.json.decode(line, type=_Entry)
             if bytes.fromhex(entry.attempt):
@@ -143,11 +147,28 @@ def _read_entries(path: Path) -> tuple[list[_Entry], bool]:
     return entries, len(entries) == len(lines) and all(line.endswith(b"\n") for line in lines)
 
 
+def read_validations(state_directory: Path) -> list[dict[str, Any]]:
+    """Return the intact entries of validation.jsonl, for display."""
+    entries = _read_entries(state_directory / VALIDATION_FILE_NAME)[0]
+    return list(msgspec.json.decode(msgspec.json.encode(entries)))
+
+
 def _write_entries(path: Path, entries: Iterable[_Entry]) -> None:
     merged = {entry.attempt: entry for entry in entries}
     ordered = sorted(merged.values(), key=lambda entry: entry.step)
-    replace_file(path, _encode_entries(ordered), PUBLIC_MODE)
+    replace_file(path, _encode_entries(ordered))
 
 
 def _encode_entries(entries: Iterable[_Entry]) -> bytes:
-    return msgspec.json.Encoder().encode_lines(entries)
+    bodies = (msgspec.json.encode(entry).removesuffix(b"}") for entry in entries)
+    return b"".join(body + _CHECKSUM_PREFIX + _compute_checksum(body) + b'"}\n' for body in bodies)
+
+
+def _has_valid_checksum(line: bytes) -> bool:
+    """The last key covers the bytes before it. The lines of release 0.3.0 have no checksum."""
+    body, prefix, checksum = line.rpartition(_CHECKSUM_PREFIX)
+    return not prefix or checksum.startswith(_compute_checksum(body))
+
+
+def _compute_checksum(body: bytes) -> bytes:
+    return hashlib.sha256(body).hexdigest()[:16].encode()

@@ -1,6 +1,7 @@
 """One silo's training file and optional validation file, addressed as one table."""
 
 import hashlib
+import logging
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -15,11 +16,14 @@ from duotrain.data.cell_forms import ColumnForm, check_validation_forms
 from duotrain.data.input_summary import InputSummary
 from duotrain.data.preparation.holdout import Holdout
 from duotrain.data.preparation.row_set import RowSet, create_row_set
+from duotrain.data.preparation.score_column import ScoreColumn, load_score_column
 from duotrain.data.preparation.table import Table, open_table, scan_table
 from duotrain.data.rows import Rows
+from duotrain.data.sources.files import TableSignature, create_change_error, get_file_signature
 from duotrain.data.statistics import Statistics
 from duotrain.errors import DataError
 from duotrain.ring.types import Words
+from duotrain.system.exit_status import is_transient_error
 from duotrain.training.placement.topology import split_chunks
 from duotrain.training.silo_rows.row_prefetcher import RowPrefetcher
 from duotrain.training.silo_rows.silo_profile import SiloProfile, create_silo_profile
@@ -79,6 +83,9 @@ class SiloData:
         """The content that `open_tables` requires. A process that does not scan must set it."""
         self.holdout: Holdout
         """Of the training file. `scan_files` sets it."""
+        self.incumbent_scores: list[ScoreColumn] = []
+        """One for each file, or none. `read_incumbent_scores` sets it."""
+        self._signatures: list[TableSignature] = []
         self._files = [(job, path, cache_directory / "training")]
         if validation_path is not None:
             unsplit_job = replace(job, data=replace(job.data, validation_fraction=0.0))
@@ -88,6 +95,7 @@ class SiloData:
         self._prefetcher: RowPrefetcher | None = None
 
     def scan_files(self) -> DataSummary:
+        self._signatures = [get_file_signature(path) for _, path, _ in self._files]
         training, *others = summaries = [
             scan_table(*file, isolate=self._isolate, samples_rows=len(self._files) > 1)
             for file in self._files
@@ -107,6 +115,27 @@ class SiloData:
             training.inputs,
             self.holdout.held_out_count,
         )
+
+    def read_incumbent_scores(self, silo_name: str) -> None:
+        """Read `validation.incumbent_score` from the files that `scan_files` has just read.
+
+        A missing or invalid column gives a warning, because the run does not depend on it.
+        """
+        if not (name := self._job.validation.incumbent_score):
+            return
+        files = list(zip(self._files, self._signatures, strict=True))
+        try:
+            self.incumbent_scores = [
+                load_score_column(job, name, path, signature, cache, self._isolate)
+                for (job, path, cache), signature in files
+            ]
+        except DataError as error:
+            for (_, path, _), signature in files:
+                if get_file_signature(path) != signature:
+                    raise create_change_error(path) from None
+            if is_transient_error(error):
+                raise
+            logging.getLogger(__name__).warning("%s has no incumbent metrics: %s", silo_name, error)
 
     def open_tables(self, statistics: Statistics) -> None:
         check_validation_forms(self._files[-1][1], self._validation_forms, statistics.column_forms)
@@ -128,13 +157,16 @@ class SiloData:
             self._prefetcher = self._prefetcher or RowPrefetcher(self._tables[0], self.holdout)
             self._prefetcher.prefetch_steps(stream, silo_index, step, debt)
 
-    def get_validation_indexes(self, stream: BatchStream, silo_index: int) -> RowSet:
-        """Return the local indexes of the held-out rows and of the validation file's rows."""
-        file_rows = range(self._tables[0].row_count, sum(each.row_count for each in self._tables))
-        return create_row_set(self.holdout.bitmap, stream.list_skipped_rows(silo_index), file_rows)
+    def get_validation_indexes(
+        self, stream: BatchStream | None = None, silo_index: int = 0
+    ) -> RowSet:
+        """Return the local indexes of the held-out rows and of the validation file's rows.
 
-    def list_paths(self) -> list[Path]:
-        return [path for _, path, _ in self._files]
+        Only a run that holds out rows by position needs `stream`.
+        """
+        file_rows = range(self._tables[0].row_count, sum(each.row_count for each in self._tables))
+        skipped_rows = stream.list_skipped_rows(silo_index) if stream else np.empty(0, np.int64)
+        return create_row_set(self.holdout.bitmap, skipped_rows, file_rows)
 
     def iterate_chunks(self, local_indexes: Words | RowSet) -> Iterator[Chunk]:
         """Yield chunks whose activations stay in the processor's cache."""
