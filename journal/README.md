@@ -79,6 +79,7 @@ time, and [docs/](../docs) describes the product. [bugs/](bugs) has one entry pe
 - [Prediction and export](inference.md)
 - [Category text in the ONNX graph](onnx-text.md)
 - [Exporting modules with PyTorch's standard ONNX exporter](onnx-standard-exporter.md)
+- [Deriving a bank's outputs at the end of a run](end-of-run-outputs.md)
 
 ## Commits and storage
 
