@@ -118,6 +118,7 @@ class LegacyDecoder:
         location: ColumnLocation,
         decimal_mark: str | None,
         counter: CategoryCounter | None,
+        date_format: object,
     ) -> Words:
         encoder, distinct = self._encoder, find_distinct_cells(column, location)
         cells, positions = _convert_cells(distinct, encoder.rules), distinct.positions

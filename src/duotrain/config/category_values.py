@@ -159,14 +159,14 @@ VALID_DATE_PATTERN = (
     "(?:[0-9]{4}-(?:(?:0[1-9]|1[0-2])-(?:0[1-9]|1[0-9]|2[0-8])|(?:0[13-9]|1[0-2])-(?:29|30)"
     f"|(?:0[13578]|1[02])-31)|(?:[0-9]{{2}}{_MULTIPLE_OF_4}|{_MULTIPLE_OF_4}00)-02-29)"
 )
+_NUMBER_PATTERN = f"{DECIMAL_PATTERN}|{_EXPONENT_PATTERN}"
 # A cell of a declared type must have one of its notations, and then denote one of its values.
 NOTATION_BY_TYPE = {
     "integer": re.compile(
-        f"{DECIMAL_PATTERN}|{_EXPONENT_PATTERN}|{_COMMA_PATTERN}|{GROUPED_INTEGER_PATTERN}"
-        f"|{GROUPED_FRACTION_PATTERN}"
+        f"{_NUMBER_PATTERN}|{_COMMA_PATTERN}|{GROUPED_INTEGER_PATTERN}|{GROUPED_FRACTION_PATTERN}"
     ),
-    "boolean": re.compile("|".join([DECIMAL_PATTERN, _COMMA_PATTERN, *DIGIT_BY_DECLARED_BOOLEAN])),
-    "date": re.compile(f"{DECIMAL_PATTERN}|{_TIMESTAMP_PATTERN}|{_COMPACT_TIMESTAMP_PATTERN}"),
+    "boolean": re.compile("|".join([_NUMBER_PATTERN, _COMMA_PATTERN, *DIGIT_BY_DECLARED_BOOLEAN])),
+    "date": re.compile(f"{_NUMBER_PATTERN}|{_TIMESTAMP_PATTERN}|{_COMPACT_TIMESTAMP_PATTERN}"),
 }
 CANONICAL_TEXT_BY_TYPE = {
     "integer": re.compile("-?[0-9]+"),

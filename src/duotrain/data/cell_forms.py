@@ -38,6 +38,7 @@ _DESCRIPTION_BY_FORM = {
     "duration": "durations or times like 0:01:30",
     "count": "numbers like 45352 or 1709251200",
     "number": "numbers like 90",
+    "other": "texts",
 }
 
 
@@ -66,21 +67,30 @@ def list_compared_columns(job: Job) -> list[str]:
     return [name for name, spec in specs if spec.buckets and not spec.type]
 
 
-def find_conflicts(column_forms: Collection[ColumnForm], name: str) -> dict[CellForm, CellForm]:
+def find_conflicts(
+    column_forms: Collection[ColumnForm], name: str, is_strict: bool = True
+) -> dict[CellForm, CellForm]:
     """Map each form that the column must not have to the one of its forms that excludes it.
 
     A column with other cells holds codes or free text, so it may have any form. Training may mix
     dates with years, and compact dates with identifiers. If it did not, scoring must not either.
+    With `is_strict`, a column of only dates or only durations takes no cell of another form,
+    because any text may be a further notation.
     """
     forms = {form for column_name, form in column_forms if column_name == name}
     if "other" in forms:
         return {}
     pairs = [*_CONFLICTS]
+    if is_strict:
+        pairs.append(("date", "duration"))
     if not {"date", "number"} <= forms:
         pairs.append(("date", "number"))
     pairs += [(second, first) for first, second in pairs]
     if forms == {"compact_date"}:
         pairs += ("compact_date", "count"), ("compact_date", "number")
+    if is_strict and (forms <= {"date", "compact_date"} or forms == {"duration"}):
+        pairs += [(form, "other") for form in sorted(forms)]
+        pairs.append(("compact_date", "duration"))
     return {refused: form for form, refused in pairs if form in forms}
 
 
@@ -92,10 +102,10 @@ def describe_conflict(trained_form: CellForm) -> str:
     )
 
 
-def check_column_forms(column_forms: Collection[ColumnForm]) -> None:
+def check_column_forms(column_forms: Collection[ColumnForm], is_strict: bool = False) -> None:
     """Raise ConfigError if a column has two forms that may denote one value."""
     for name, form in sorted(column_forms):
-        if other_form := find_conflicts(column_forms, name).get(form):
+        if other_form := find_conflicts(column_forms, name, is_strict).get(form):
             first, second = sorted((form, other_form), key=CELL_FORMS.index)
             raise ConfigError(
                 f"column {name!r} has {_DESCRIPTION_BY_FORM[first]} in some rows and "
@@ -107,15 +117,18 @@ def check_column_forms(column_forms: Collection[ColumnForm]) -> None:
 
 
 def check_validation_forms(
-    path: Path, file_forms: Collection[ColumnForm], column_forms: Collection[ColumnForm]
+    path: Path,
+    file_forms: Collection[ColumnForm],
+    column_forms: Collection[ColumnForm],
+    is_strict: bool = False,
 ) -> None:
     """Raise DataError if the file's forms conflict with `column_forms`, those of training.
 
-    A scan stops collecting a column's forms at its first other cell, so that column is skipped.
+    A scan stops collecting a column's forms at its first other cell, so its others are skipped.
     """
     for name, form in sorted(file_forms):
-        trained_form = find_conflicts(column_forms, name).get(form)
-        if trained_form and (name, "other") not in file_forms:
+        trained_form = find_conflicts(column_forms, name, is_strict).get(form)
+        if trained_form and (form == "other" or (name, "other") not in file_forms):
             raise DataError(
                 f"{path}: column {name!r} has {_DESCRIPTION_BY_FORM[form]}, each of which "
                 f"{describe_conflict(trained_form)}, then start a new run with empty state "

@@ -81,4 +81,4 @@ def predict_file(
         pa.table([batch.row_numbers, *batch.raw_columns, *scores.T], names)
         for batch, scores in iterate_scores(model, data_path, id_names)
     )
-    return write_tables(output_path, tables)
+    return write_tables(output_path, tables, id_names)

@@ -1,7 +1,8 @@
 """Writes `predict`'s output as CSV or Parquet."""
 
 import contextlib
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
+from functools import partial
 from pathlib import Path
 from typing import IO
 
@@ -10,6 +11,7 @@ import pyarrow.compute as pc
 import pyarrow.csv
 import pyarrow.parquet
 
+from duotrain.data.readers.cells import format_uuids
 from duotrain.data.sources.files import PARQUET_SUFFIXES
 from duotrain.errors import ConfigError, DataError
 from duotrain.storage.output_file import open_output
@@ -22,12 +24,12 @@ _BINARY_TYPE_TESTS = pa.types.is_binary, pa.types.is_large_binary, pa.types.is_f
 _WriteTable = Callable[[pa.Table], None]
 
 
-def write_tables(path: Path, tables: Iterable[pa.Table]) -> int:
+def write_tables(path: Path, tables: Iterable[pa.Table], id_names: Collection[str]) -> int:
     """Replace `path` with all rows, and return their count. Part files' types may differ."""
     is_parquet = path.suffix.lower() in PARQUET_SUFFIXES
     if not is_parquet and path.suffix.lower() != ".csv":
         raise ConfigError(f"cannot write scores to {path}; end its name in .csv or .parquet")
-    open_writer, row_count = _open_parquet if is_parquet else _open_csv, 0
+    open_writer, row_count = _open_parquet if is_parquet else partial(_open_csv, id_names), 0
     with open_output(path) as file, contextlib.ExitStack() as stack:
         for table in tables:
             try:
@@ -67,28 +69,51 @@ def _is_exact_cast(source: pa.DataType, target: pa.DataType) -> bool:
 
 
 @contextlib.contextmanager
-def _open_csv(file: IO[bytes], schema: pa.Schema) -> Iterator[_WriteTable]:
+def _open_csv(
+    id_names: Collection[str], file: IO[bytes], schema: pa.Schema
+) -> Iterator[_WriteTable]:
     def write_table(table: pa.Table) -> None:
-        formatted = pa.table(list(map(_format_column, table.columns)), table.column_names)
+        columns = [
+            _format_column(column) if name in id_names else column
+            for name, column in zip(table.column_names, table.columns, strict=True)
+        ]
+        formatted = pa.table(columns, table.column_names)
         pyarrow.csv.write_csv(formatted, file, pyarrow.csv.WriteOptions(include_header=False))
 
-    pyarrow.csv.write_csv(schema.empty_table(), file)
+    pyarrow.csv.write_csv(pa.table({name: pa.nulls(0) for name in schema.names}), file)
     yield write_table
 
 
 def _get_output_field(field: pa.Field) -> pa.Field:
-    if pa.types.is_string_view(field.type):
-        return field.with_type(pa.string())
     return field.with_type(field.type.value_type) if pa.types.is_dictionary(field.type) else field
 
 
 def _format_column(column: pa.ChunkedArray) -> pa.ChunkedArray:
     """Put an apostrophe before each formula, and write whole numbers without an exponent."""
     if pa.types.is_floating(column.type):  # pandas stores an integer column with nulls as floats.
-        with contextlib.suppress(pa.ArrowInvalid):
-            return column.cast(pa.int64())
+        return _format_floats(column.cast(pa.float64()))
+    if isinstance(column.type, pa.UuidType):
+        return format_uuids(column)
+    if isinstance(column.type, pa.BaseExtensionType):
+        column = column.cast(column.type.storage_type)
+    if pa.types.is_temporal(column.type):
+        texts = column.cast(pa.string())
+        if pc.any(pc.starts_with(texts, "<value out of range")).as_py():
+            raise pa.ArrowInvalid("it has a time out of range")
     if any(has_type(column.type) for has_type in _BINARY_TYPE_TESTS):
         column = column.cast(pa.large_string())
     if column.type in (pa.string(), pa.large_string()):
         return pc.replace_substring_regex(column, _FORMULA_PATTERN, r"'\1")
     return column
+
+
+def _format_floats(column: pa.ChunkedArray) -> pa.ChunkedArray:
+    """Give each cell a notation that depends on no other cell. NaN is null."""
+    column = pc.if_else(pc.is_nan(column), None, column)
+    is_integer = pc.and_(pc.equal(pc.floor(column), column), pc.less(pc.abs(column), 2.0**63))
+    integers = pc.if_else(is_integer, column, None).cast(pa.int64())
+    if integers.null_count == column.null_count:
+        return integers
+    if integers.null_count == len(column):
+        return column
+    return pc.coalesce(integers.cast(pa.string()), column.cast(pa.string()))

@@ -60,7 +60,8 @@ def create_table():
             "y": generator.integers(2, size=count),
         }
     )
-    return pa.concat_tables([table, table[:1000]])
+    others = table[800:1000].set_column(0, "x", [generator.lognormal(size=200)])
+    return pa.concat_tables([table, table[:800].take(generator.permutation(800)), others])
 
 
 def write_table(table, path):
@@ -98,7 +99,7 @@ def test_cache_files_do_not_depend_on_the_process_count(tmp_path, set_process_co
         contents.append({each.name: each.read_bytes() for each in directory.iterdir()})
     assert contents[0] == contents[1] == contents[2]
     assert summary.suspects.extremes["code"].row_count == 15
-    assert summary.suspects.repetition is not None
+    assert (summary.suspects.repetition is not None) == path.is_dir()
     assert 0 < summary.holdout.held_out_count < ROW_COUNT == summary.row_count
 
 
@@ -145,7 +146,7 @@ def test_distinct_codes_are_counted_over_all_batches(
     def scan_codes(code_count):
         codes = ["T", "Y", *(f"shop {index}" for index in range(code_count - 2))] * 2
         (directory := tmp_path / str(code_count)).mkdir()
-        table = pa.table({"x": [1] * len(codes), "c": codes, "y": [0] * len(codes)})
+        table = pa.table({"x": range(len(codes)), "c": codes, "y": [0] * len(codes)})
         write_table(table, directory / name)
         return scan_table(job, directory / name, directory / "cache", isolate=False)
 

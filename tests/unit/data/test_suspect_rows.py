@@ -1,4 +1,4 @@
-"""Rows of a stale export and codes for "missing" get a warning, and chance gets none."""
+"""Rows of a stale export and codes for "missing" are named, and chance is not."""
 
 import numpy as np
 import pyarrow as pa
@@ -6,6 +6,7 @@ import pyarrow.csv
 import pyarrow.parquet as pq
 import pytest
 
+from duotrain.config.run_rules import SETUP_VERSION, RunRules
 from duotrain.errors import DataError
 from duotrain.training.silo_rows.silo_data import SiloData
 from support.data_fixtures import create_job
@@ -18,8 +19,9 @@ def create_table(values):
 TABLE = create_table(np.random.default_rng(0).lognormal(4, 1, 3000).round(2))
 
 
-def list_warnings(path):
-    silo = SiloData(create_job(), path, None, path.parent / "cache", isolate=False)
+def list_warnings(path, setup_version=SETUP_VERSION):
+    job = create_job().replace_rules(RunRules(setup_version))
+    silo = SiloData(job, path, None, path.parent / "cache", isolate=False)
     return silo.scan_files().profile.warnings
 
 
@@ -36,15 +38,23 @@ def write_parts(directory, parts):
     [
         [TABLE, TABLE[2000:]],
         [TABLE, TABLE[2900:].sort_by("x")],
-        [TABLE[:2000], TABLE[1700:]],
         [TABLE[:1500], TABLE[1500:], TABLE[1000:2000], TABLE[2000:]],
         [TABLE] * 4,
     ],
 )
-def test_stale_part_is_named(tmp_path, monkeypatch, parts, sample_size):
+def test_stale_part_is_refused_except_in_a_stored_run(tmp_path, monkeypatch, parts, sample_size):
     monkeypatch.setattr("duotrain.data.profiling.repeated_rows._MAX_SAMPLE_SIZE", sample_size)
-    (warning,) = list_warnings(write_parts(tmp_path / "bank", parts))
+    with pytest.raises(DataError, match=r"repeats rows of other parts|is a copy of"):
+        list_warnings(write_parts(tmp_path / "bank", parts))
+    (warning,) = list_warnings(tmp_path / "bank", setup_version=6)
     assert f"'data_{len(parts) - 1}.parquet' repeats rows of other parts" in warning
+
+
+@pytest.mark.parametrize("sample_size", [2**18, 1500])
+def test_overlapping_part_is_named(tmp_path, monkeypatch, sample_size):
+    monkeypatch.setattr("duotrain.data.profiling.repeated_rows._MAX_SAMPLE_SIZE", sample_size)
+    (warning,) = list_warnings(write_parts(tmp_path / "bank", [TABLE[:2000], TABLE[1700:]]))
+    assert "'data_1.parquet' repeats rows of other parts" in warning
 
 
 def test_csv_parts_are_refused_and_their_concatenation_is_checked(tmp_path):
@@ -53,8 +63,8 @@ def test_csv_parts_are_refused_and_their_concatenation_is_checked(tmp_path):
     with pytest.raises(DataError, match="not a Parquet part file"):
         list_warnings(tmp_path / "bank")
     pyarrow.csv.write_csv(pa.concat_tables([TABLE[:100], TABLE[70:100]]), tmp_path / "bank.csv")
-    (warning,) = list_warnings(tmp_path / "bank.csv")
-    assert "rows 102 to 131 repeat rows 72 to 101" in warning
+    with pytest.raises(DataError, match="rows 102 to 131 repeat rows 72 to 101"):
+        list_warnings(tmp_path / "bank.csv")
 
 
 @pytest.mark.parametrize("value_count", [2, 100, 3000, 10**5, 10**6])

@@ -165,7 +165,7 @@ def test_link_that_is_switched_during_one_pass_is_noticed(path, monkeypatch, nam
 
 def test_change_that_keeps_the_metadata_is_refused_and_then_scanned(path, monkeypatch):
     scan_table(JOB, path, path.parent / "cache", isolate=False)
-    other_path = path.with_name("other.parquet")
+    (other_path := path.parent / "other" / path.name).parent.mkdir()
     pq.write_table(create_table(seed=1), other_path)
     expected_digest, expected_rows = load_rows(JOB, other_path)
 

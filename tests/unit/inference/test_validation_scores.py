@@ -1,6 +1,7 @@
 """The distance between a validation's fixed-point logits and those of `predict`, after training."""
 
 import tracemalloc
+from unittest import mock
 
 import numpy as np
 import pyarrow.parquet as pq
@@ -13,6 +14,7 @@ from duotrain.nn.float_model import iterate_layers
 from duotrain.nn.losses import compute_losses
 from duotrain.training.model import SplitModel
 from duotrain.training.released_scores import ReleasedScores
+from duotrain.training.silo_rows import silo_profile
 from duotrain.training.silo_rows.silo_data import SiloData
 from support.cluster_harness import create_table, create_workspace, write_silos
 from support.generators import run_generator
@@ -48,7 +50,8 @@ class TrainedRun:
         workspace = create_workspace(directory, (ROW_COUNT,), JOBS[job_name], table)
         data_directory, run_directory = workspace.data_directory, workspace.run_directory
         write_silos(data_directory / "validation", table, (ROW_COUNT,))
-        result = api.train_reference(workspace.job_path, data_directory, run_directory)
+        with mock.patch.object(silo_profile, "COPIED_SHARE", 2):
+            result = api.train_reference(workspace.job_path, data_directory, run_directory)
         data_path, scores_path = data_directory / "bank-000.parquet", directory / "scores.parquet"
         api.predict_file(run_directory, data_path, scores_path)
         self.metrics, self.labels = result["validation"], table["is_fraud"].to_numpy()

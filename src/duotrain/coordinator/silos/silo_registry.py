@@ -216,7 +216,8 @@ class SiloRegistry:
         roster.add_hello(link.silo_index, link.hello)
         if roster.is_complete and not was_complete:
             hellos = [roster.hellos[index] for index in range(len(self.names))]
-            held_out_counts = [hello.held_out_count for hello in hellos]
+            entries = roster.setup.roster if roster.setup else hellos
+            held_out_counts = [entry.held_out_count for entry in entries]
             self._create_layout([hello.row_count for hello in hellos], held_out_counts, hellos[0])
             file_counts = [hello.validation_row_count for hello in hellos]
             self.validation_counts = self.layout.count_validation_rows(file_counts)

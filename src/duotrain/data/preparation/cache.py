@@ -8,7 +8,7 @@ import hashlib
 import mmap
 import os
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import BinaryIO
 
@@ -30,8 +30,9 @@ from duotrain.storage.atomic_file import open_replacement
 from duotrain.storage.file_locks import translate_lock_errors
 
 # Part of every cache key. Increase it when a file's layout or the meaning of a cell changes.
-_FORMAT_VERSION = 7
+_FORMAT_VERSION = 8
 _KEY_BYTES = 32
+_NAME_LENGTH = 16
 _SET_FIELD_NAMES = "populated_columns", "column_forms"
 
 
@@ -63,7 +64,7 @@ def compute_cache_key(*inputs: object) -> bytes:
 def get_cache_path(path: Path, cache_directory: Path, suffix: str) -> Path:
     """Return a name that is the same in every format version, so that no stale copy remains."""
     content = msgspec.msgpack.encode((1, (os.fsencode(path.resolve()),)))
-    return cache_directory / f"{hashlib.sha256(content).hexdigest()[:16]}.{suffix}"
+    return cache_directory / f"{hashlib.sha256(content).hexdigest()[:_NAME_LENGTH]}.{suffix}"
 
 
 def read_scan(path: Path, key: bytes) -> Scan | None:
@@ -160,6 +161,19 @@ def lock_cache_file(path: Path) -> Iterator[None]:
         with translate_lock_errors(path.parent):
             fcntl.flock(lock_file, fcntl.LOCK_EX)
         yield
+
+
+def remove_other_tables(path: Path) -> None:
+    """Remove the cache files of other data paths than that of `path`, unless they are being built.
+
+    A process that has mapped such a file keeps its content.
+    """
+    for lock_path in path.parent.glob(f"{'?' * _NAME_LENGTH}.*.lock"):
+        if not lock_path.name.startswith(path.name[:_NAME_LENGTH]):
+            with suppress(OSError), lock_path.open("a") as lock_file:
+                fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                for stale_path in sorted(path.parent.glob(f"{lock_path.stem}*")):
+                    stale_path.unlink()
 
 
 @contextmanager

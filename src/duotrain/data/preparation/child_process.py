@@ -4,6 +4,7 @@ import os
 import subprocess
 import sys
 import threading
+import traceback
 from collections.abc import Callable
 from contextlib import suppress
 from typing import NoReturn, TypeVar
@@ -48,6 +49,11 @@ def serve_request(request_type: type[_Request], handle: Callable[[_Request], Non
         handle(request)
     except (DataError, StorageError) as error:
         failure = (type(error).__name__, str(error), is_transient_error(error))
+    except (ArithmeticError, LookupError, NotImplementedError, TypeError, ValueError) as error:
+        # Unlike a lack of memory or a failed disk, these would recur at every start.
+        traceback.print_exc()
+        message = f"cannot read the data (internal {type(error).__name__}); export the table again"
+        failure = (DataError.__name__, message, False)
     os.write(sys.stdout.fileno(), msgspec.json.encode(failure))
     # Unloading Arrow takes longer than reading a small file, and nothing is left to flush.
     os._exit(0)

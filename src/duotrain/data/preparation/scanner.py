@@ -8,16 +8,19 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from duotrain.config.job import Job
+from duotrain.config.job import Job, MseSpec
 from duotrain.data.input_summary import InputSummary
 from duotrain.data.preparation.cache import Scan
 from duotrain.data.preparation.holdout_selector import BatchSplit, HoldoutSelector
 from duotrain.data.profiling.extreme_values import TailLimits
+from duotrain.data.profiling.notation_census import NotationCensus
+from duotrain.data.profiling.profile_warnings import check_suspects
 from duotrain.data.profiling.profiler import TableProfiler
 from duotrain.data.profiling.repeated_rows import RepeatedRowFinder, sample_rows
 from duotrain.data.profiling.row_samples import RowSampler, hash_rows
 from duotrain.data.readers.cells import CellBatch
 from duotrain.data.readers.reader import TableReader
+from duotrain.data.sources.copies import check_copied_parts
 from duotrain.data.sources.silo_names import find_holdout_entry
 from duotrain.data.statistics import encode_moments
 from duotrain.ring.types import Floats, Words
@@ -38,6 +41,7 @@ class BatchSummary(NamedTuple):
     repetition_sample: NDArray[np.void]
     row_hashes: NDArray[np.uint64] | None
     split: BatchSplit | None
+    key_census: NotationCensus
 
 
 class TableScanner:
@@ -48,7 +52,11 @@ class TableScanner:
         # With data.split_key, an earlier setup version must not accept a file without the column.
         is_hashed = job.get_rules().hashes_holdout or job.data.split_key
         has_holdout = bool(is_hashed and job.data.validation_fraction)
-        self._selector = HoldoutSelector(job.data) if has_holdout else None
+        class_count = 0 if isinstance(job.model.loss, MseSpec) else max(2, job.get_output_width())
+        self._selector = HoldoutSelector(job.data, class_count) if has_holdout else None
+        self._key_census = NotationCensus()
+        if job.get_rules().checks_tables_strictly:
+            check_copied_parts(path)
         self.reader = TableReader(job, path, thread_count, reads_split_key=has_holdout)
         self._profiler, self._inputs = TableProfiler(job), InputSummary()
         self._sampler, self._repeated_rows = RowSampler(), RepeatedRowFinder()
@@ -68,10 +76,11 @@ class TableScanner:
         """Decode `cells` into `values`."""
         job, profiler = self._job, TableProfiler(self._job, hints.tail_limits)
         batch, raw_numbers = self.reader.decode_cells(cells, values, profiler.category_counters)
-        split = None
+        split, key_census = None, NotationCensus()
         if self._selector:
             inputs = dict(zip(job.data.input_names, values, strict=False)) | raw_numbers
-            split = self._selector.split_rows(inputs, self.reader.hash_split_keys(cells))
+            key_hashes = self.reader.hash_split_keys(cells, key_census)
+            split = self._selector.split_rows(inputs, key_hashes, values[-1])
         for name, column in zip(job.data.column_names, values, strict=True):
             profiler.add_column(name, column)
         row_hashes = None
@@ -87,6 +96,7 @@ class TableScanner:
             sample_rows(batch, hints.priority_limit),
             row_hashes,
             split,
+            key_census,
         )
 
     def add_summary(self, summary: BatchSummary) -> None:
@@ -97,18 +107,25 @@ class TableScanner:
             self._sampler.add_hashes(summary.row_hashes)
         if self._selector and summary.split:
             self._selector.add_split(summary.split)
+            self._key_census.add_census(summary.key_census)
 
     def create_scan(self, content_digest: bytes, part_paths: list[Path]) -> Scan:
         """Return the scan without `values`."""
         job, path, profiler, selector = self._job, self._path, self._profiler, self._selector
         for counter in profiler.category_counters.values():
             counter.spellings.check_codes()
+            counter.census.check_cells(is_split_key=False)
+        self._key_census.check_cells(is_split_key=True)
         moments = [profiler.moments[name] for name in job.data.numeric if job.data.standardize]
         # MessagePack cannot encode the surrogates of a name that is not UTF-8.
         part_names = [os.fsencode(p.relative_to(path)).decode(errors="replace") for p in part_paths]
         suspects = profiler.find_suspect_cells(
             find_holdout_entry(path, part_paths), self._repeated_rows.find_repetition(part_names)
         )
+        if job.get_rules().checks_tables_strictly:
+            check_suspects(job.data, path, self.row_count, suspects)
+            if selector:
+                selector.check_independence(path)
         return Scan(
             self.row_count,
             content_digest,

@@ -24,6 +24,7 @@ from duotrain.data.preparation.cache import (
     get_cache_path,
     lock_cache_file,
     read_scan,
+    remove_other_tables,
 )
 from duotrain.data.preparation.child_process import run_in_child
 from duotrain.data.preparation.holdout import Holdout
@@ -71,6 +72,7 @@ class Table:
         self._request = BuildRequest(
             job, str(path), signature, str(self._cache_path), key, mean_and_std, scan.content_digest
         )
+        remove_other_tables(self._cache_path)
         if scan.values is not None and scan.row_numbers is not None:
             values = np.frombuffer(scan.values, np.float64).reshape(-1, scan.row_count)
             batch = ValueBatch(values, np.frombuffer(scan.row_numbers, np.int64))
@@ -159,7 +161,8 @@ def _load_scan(
     suffix = "scan" if job.get_rules() == RunRules() else "v{}-{}.scan".format(*rules)
     cache_path = get_cache_path(path, cache_directory, suffix)
     # MessagePack cannot encode a listed integer above 64 bits.
-    columns = msgspec.json.encode([job.data, read_date_formats(job, path)], order="sorted")
+    date_formats = read_date_formats(job, path, job.get_rules().checks_tables_strictly)
+    columns = msgspec.json.encode([job.data, date_formats], order="sorted")
     key = compute_cache_key(signature, columns, rules, job.model.loss, job.get_output_width())
     with lock_cache_file(cache_path):
         if (scan := read_scan(cache_path, key)) is None or (samples_rows and not scan.row_sample):

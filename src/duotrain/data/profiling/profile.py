@@ -63,6 +63,7 @@ class RepeatedPart(msgspec.Struct, frozen=True, tag=True):
     name: str
     other_name: str
     share: float
+    sampled_row_count: int
 
 
 class RepeatedRange(msgspec.Struct, frozen=True, tag=True):

@@ -5,7 +5,9 @@ A warning holds shares and ratios but no cell value, because it is written to lo
 
 import math
 from collections.abc import Iterator, Mapping
+from pathlib import Path
 
+from duotrain.config.category_values import TEXT_REMEDY
 from duotrain.config.job import DataSpec
 from duotrain.data.profiling.profile import (
     HoldoutProfile,
@@ -16,7 +18,11 @@ from duotrain.data.profiling.profile import (
     TableProfile,
     format_share,
 )
+from duotrain.data.sources.copies import MIN_COPIED_ROW_COUNT
+from duotrain.errors import DataError
 
+COPIED_SHARE = 0.9
+"""A part or a validation file is a copy if this share of it repeats other rows beyond chance."""
 _NULL_SHARE_LIMIT = 0.99
 _UNLISTED_SHARE_LIMIT = 0.25
 _POSITIVE_SHARE_LIMIT = 0.9
@@ -109,19 +115,45 @@ def find_anomalies(table: TableProfile, suspects: SuspectCells, file_kind: str) 
             f"{extremes.std_ratio:,.0f} times larger; leave the cell empty if the value is a code "
             "for 'missing', or else add the column to data.log1p"
         )
-    match suspects.repetition:
-        case RepeatedPart(name, other_name, repeated_share):
-            yield (
-                f"about {repeated_share:.0%} of the part {name!r} repeats rows of other parts "
-                f"{location}, such as {other_name!r}; if an earlier export left a part, empty the "
-                "directory and export the table again"
+    if suspects.repetition:
+        yield _describe_repetition(suspects.repetition, location)
+
+
+def check_suspects(spec: DataSpec, path: Path, row_count: int, suspects: SuspectCells) -> None:
+    """Raise DataError for the findings that no valid table explains."""
+    match repetition := suspects.repetition:
+        case RepeatedPart(share=share, sampled_row_count=count):
+            is_copy = share >= COPIED_SHARE and count >= MIN_COPIED_ROW_COUNT
+        case RepeatedRange(first_row, last_row):
+            is_copy = last_row - first_row + 1 >= MIN_COPIED_ROW_COUNT
+    if repetition and is_copy:
+        raise DataError(
+            f"{path}: {_describe_repetition(repetition, 'in the table')}. To count a row several "
+            "times, set data.weight"
+        )
+    for name, counts in suspects.form_counts.items():
+        count = counts.get("rounded", 0)
+        if count >= _FORM_SHARE_LIMIT * row_count and not spec.categorical[name].type:
+            description, remedy = _FORM_TEXTS["rounded"]
+            raise DataError(
+                f"{path}: {format_share(count, row_count)} of column {name!r} is {description} "
+                f"{remedy}. If they are codes, {TEXT_REMEDY}"
             )
-        case RepeatedRange(first_row, last_row, distance):
-            yield (
-                f"rows {first_row:,} to {last_row:,} repeat rows {first_row - distance:,} to "
-                f"{last_row - distance:,} {location}; if it joins parts of two exports, export "
-                "the table again"
-            )
+
+
+def _describe_repetition(repetition: RepeatedPart | RepeatedRange, location: str) -> str:
+    if isinstance(repetition, RepeatedPart):
+        return (
+            f"about {repetition.share:.0%} of the part {repetition.name!r} repeats rows of other "
+            f"parts {location}, such as {repetition.other_name!r}; if an earlier export left a "
+            "part, empty the directory and export the table again"
+        )
+    first_row, last_row, distance = repetition.first_row, repetition.last_row, repetition.distance
+    return (
+        f"rows {first_row:,} to {last_row:,} repeat rows {first_row - distance:,} to "
+        f"{last_row - distance:,} {location}; if it joins parts of two exports, export the table "
+        "again"
+    )
 
 
 def find_holdout_anomalies(

@@ -121,17 +121,18 @@ def _find_repeated_part(
     def is_significant(part: int) -> bool:
         outer_trial_count = sizes[part] * (len(parts) - sizes[part])
         chance = outer_trial_count / (outer_trial_count + inner_trial_count)
-        return _bound_binomial_tail(outer_counts[part], inner_count, chance) * part_count < limit
+        return bound_binomial_tail(outer_counts[part], inner_count, chance) * part_count < limit
 
     suspects = list(filter(is_significant, np.flatnonzero(shares >= _MIN_PART_SHARE).tolist()))
     if not suspects:
         return None
     part = max(reversed(suspects), key=lambda index: shares[index])
     other_part = int(np.bincount(pairs[::-1][pairs == part]).argmax())
-    return RepeatedPart(part_names[part], part_names[other_part], float(shares[part]))
+    names = part_names[part], part_names[other_part]
+    return RepeatedPart(*names, float(shares[part]), int(sizes[part]))
 
 
-def _bound_binomial_tail(success_count: int, failure_count: int, chance: float) -> float:
+def bound_binomial_tail(success_count: int, failure_count: int, chance: float) -> float:
     """Return Chernoff's bound on the probability of at least `success_count` successes."""
     share = success_count / max(1, success_count + failure_count)
     if share <= chance:

@@ -3,6 +3,7 @@
 from collections.abc import Callable, Iterator, Mapping
 from dataclasses import dataclass
 from decimal import Decimal
+from itertools import starmap
 
 import numpy as np
 import pyarrow as pa
@@ -17,7 +18,7 @@ from duotrain.data.features import ColumnLocation
 from duotrain.data.profiling.profiler import CategoryCounter
 from duotrain.data.readers.category_forms import find_rounded_cells
 from duotrain.data.readers.cells import simplify_type
-from duotrain.data.readers.date_formats import convert_date
+from duotrain.data.readers.date_formats import DateFormat
 from duotrain.errors import DataError
 from duotrain.ring.types import Words
 
@@ -69,37 +70,43 @@ def decode_key_texts(
     column: pa.ChunkedArray,
     location: ColumnLocation,
     decimal_mark: str | None,
-    date_format: str | None = None,
+    date_format: DateFormat | None = None,
+    is_strict: bool = True,
 ) -> tuple[list[str], Words]:
     """Return the canonical texts of the distinct cells, and each row's index into them.
 
-    A cell that a categorical column would refuse as ambiguous is its folded text.
+    A cell that a categorical column would refuse as ambiguous is its folded text. With `is_strict`,
+    one that lacks `date_format` is refused.
     """
     distinct = find_distinct_cells(column, location)
-    if rounded_positions := find_rounded_cells(distinct.cells, distinct.stored_type):
+    if rounded_positions := find_rounded_cells(distinct.cells, distinct.stored_type, is_strict):
         raise _create_cell_error(distinct, rounded_positions[0], location, _ROUNDED_PROBLEM)
 
-    def normalize_key(text: str) -> str:
+    def normalize_key(position: int, text: str) -> str:
+        if date_format and not pa.types.is_temporal(distinct.stored_type):
+            try:
+                text = date_format.convert_date(text)
+            except CategoryError as error:
+                if is_strict:
+                    raise _create_cell_error(distinct, position, location, str(error)) from None
+                return fold_text(text)
         try:
-            if date_format and not pa.types.is_temporal(distinct.stored_type):
-                text = convert_date(text, date_format)
             return _KEY_ENCODER.normalize_text(text, decimal_mark == ",")
         except CategoryError:
             return fold_text(text)
 
-    return list(map(normalize_key, _convert_to_texts(distinct))), distinct.positions
+    return list(starmap(normalize_key, enumerate(_convert_to_texts(distinct)))), distinct.positions
 
 
 class CategoryDecoder:
     """Decodes one column of one file. What it finds in a batch goes to that batch's `counter`."""
 
     def __init__(
-        self, spec: CategoricalSpec, date_format: str | None, conflicts: Mapping[CellForm, CellForm]
+        self, spec: CategoricalSpec, conflicts: Mapping[CellForm, CellForm], is_strict: bool
     ) -> None:
         """`conflicts` is a result of `find_conflicts`."""
-        self._conflicts = conflicts
+        self._conflicts, self._is_strict = conflicts, is_strict
         self._spec, self._encoder = spec, CategoryEncoder(spec)
-        self._date_format = date_format
 
     def decode_column(
         self,
@@ -107,11 +114,13 @@ class CategoryDecoder:
         location: ColumnLocation,
         decimal_mark: str | None,
         counter: CategoryCounter | None,
+        date_format: DateFormat | None,
     ) -> Words:
         distinct = find_distinct_cells(column, location)
-        rounded_positions = find_rounded_cells(distinct.cells, distinct.stored_type)
+        stored_type = distinct.stored_type
+        rounded_positions = find_rounded_cells(distinct.cells, stored_type, self._is_strict)
         self._check_declared_type(distinct, rounded_positions, location)
-        encode_text = self._select_encoding(distinct.stored_type, decimal_mark == ",")
+        encode_text = self._select_encoding(stored_type, decimal_mark == ",", date_format)
         raw_texts = _convert_to_texts(distinct)
         texts, indexes = raw_texts.copy(), np.empty(len(raw_texts), np.int64)
         for position, text in enumerate(raw_texts):
@@ -119,16 +128,24 @@ class CategoryDecoder:
                 indexes[position], texts[position] = encode_text(text)
             except CategoryError as error:
                 raise _create_cell_error(distinct, position, location, str(error)) from None
+
+        def classify_cells() -> Iterator[CellForm | None]:
+            is_duration = pa.types.is_duration(stored_type) or pa.types.is_time(stored_type)
+            for text, canonical_text in zip(raw_texts, texts, strict=True):
+                yield classify_cell(text, canonical_text, bool(date_format), is_duration)
+
         if self._conflicts:
-            for position, form in enumerate(self._classify_cells(distinct, raw_texts, texts)):
+            for position, form in enumerate(classify_cells()):
                 if form and form in self._conflicts:
                     message = describe_conflict(self._conflicts[form])
                     raise _create_cell_error(distinct, position, location, message)
         if counter is not None:
             if self._spec.buckets and not self._spec.type:
                 counter.spellings.add_cells(raw_texts, texts, distinct.positions, location)
+                if self._is_strict:
+                    counter.census.add_cells(texts, distinct.positions, location)
             counter.add_cells(texts.__getitem__, indexes, distinct.positions)
-            for form in filter(None, self._classify_cells(distinct, raw_texts, texts)):
+            for form in filter(None, classify_cells()):
                 counter.cell_forms.add(form)
                 if form == "other":  # No further cell changes the setup's result.
                     break
@@ -137,20 +154,12 @@ class CategoryDecoder:
                 counter.form_counts["rounded"] += int(is_rounded.sum())
         return indexes[distinct.positions]
 
-    def _classify_cells(
-        self, distinct: DistinctCells, texts: list[str], canonical_texts: list[str]
-    ) -> Iterator[CellForm | None]:
-        stored_type, is_date = distinct.stored_type, bool(self._date_format)
-        is_duration = pa.types.is_duration(stored_type) or pa.types.is_time(stored_type)
-        for text, canonical_text in zip(texts, canonical_texts, strict=True):
-            yield classify_cell(text, canonical_text, is_date, is_duration)
-
     def _select_encoding(
-        self, stored_type: pa.DataType, has_decimal_commas: bool
+        self, stored_type: pa.DataType, has_decimal_commas: bool, date_format: DateFormat | None
     ) -> Callable[[str], tuple[int, str]]:
-        encoder, date_format = self._encoder, self._date_format
+        encoder = self._encoder
         if date_format and not pa.types.is_temporal(stored_type):
-            return lambda text: encoder.encode_text(convert_date(text, date_format))
+            return lambda text: encoder.encode_text(date_format.convert_date(text))
         if pa.types.is_integer(stored_type):
             return encoder.encode_integer
         return lambda text: encoder.encode_text(text, has_decimal_commas)

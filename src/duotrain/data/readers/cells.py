@@ -2,8 +2,8 @@
 
 import re
 import unicodedata
-from collections.abc import Sequence
-from dataclasses import dataclass
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
 from difflib import get_close_matches
 from pathlib import Path
 from uuid import UUID
@@ -13,6 +13,7 @@ import pyarrow.compute as pc
 
 from duotrain.config.category_values import DIGIT_BY_BOOLEAN_WORD
 from duotrain.data.features import ColumnLocation
+from duotrain.data.readers.date_formats import DateFormat
 from duotrain.errors import DataError
 from duotrain.ring.types import Floats, Words
 
@@ -27,22 +28,31 @@ _NUMBER_BY_WORD = dict.fromkeys(NULL_TEXTS, "nan") | DIGIT_BY_BOOLEAN_WORD
 class CellBatch:
     """Consecutive rows of a file as it stores them, with one Arrow column per requested name.
 
-    `decimal_mark` is None if no numeric cell of a CSV file shows it.
+    `decimal_mark` is None if no numeric cell of a CSV file shows it. `header` has the file's names,
+    and `header_indexes` the index in it of each column. `TableReader` sets `date_formats`, by
+    index in `columns`.
     """
 
     columns: Sequence[pa.ChunkedArray | pa.Array]
     row_numbers: Words
     decimal_mark: str | None = "."
     part_index: int = 0
-    is_first: bool = False
+    header: Sequence[str] = ()
+    header_indexes: Sequence[int] = ()
+    date_formats: Mapping[int, DateFormat] = field(default_factory=dict)
 
 
 def fold_name(name: str) -> str:
     return unicodedata.normalize("NFC", name.strip()).casefold()
 
 
-def find_columns(path: Path, header: Sequence[str], names: Sequence[str]) -> list[int]:
-    """Return the index in `header` of each name. Letter case counts only to tell columns apart."""
+def find_columns(
+    path: Path, header: Sequence[str], names: Sequence[str], extra_names: Sequence[str] = ()
+) -> list[int]:
+    """Return the index in `header` of each name. Letter case counts only to tell columns apart.
+
+    Each of `names` gets its own column. Each of `extra_names`, which follow, can denote any.
+    """
     declared = {name.strip() for name in names}
     exact_indexes: dict[str, list[int]] = {}
     undeclared_indexes: dict[str, list[int]] = {}
@@ -51,23 +61,34 @@ def find_columns(path: Path, header: Sequence[str], names: Sequence[str]) -> lis
             exact_indexes.setdefault(name.strip(), []).append(index)
         else:
             undeclared_indexes.setdefault(fold_name(name), []).append(index)
-    indexes = []
-    for name in names:
-        matches = exact_indexes.get(name.strip()) or undeclared_indexes.pop(fold_name(name), [])
+    all_matches = [
+        exact_indexes.get(name.strip()) or undeclared_indexes.pop(fold_name(name), [])
+        for name in names
+    ]
+    all_matches += [match_name(header, name) for name in extra_names]
+    for name, matches in zip([*names, *extra_names], all_matches, strict=True):
         if len(matches) > 1:
             raise DataError(
                 f"{path}: the header has column {name!r} {len(matches)} times; keep only one"
             )
         if not matches:
-            unused = undeclared_indexes.keys() - map(fold_name, names)
+            unused = undeclared_indexes.keys() - map(fold_name, [*names, *extra_names])
             similar = get_close_matches(fold_name(name), unused, n=1)
             hint = f" (it has {header[undeclared_indexes[similar[0]][0]]!r})" if similar else ""
             raise DataError(
                 f"{path}: the header has no column {name!r}{hint}; "
                 "add or rename the column, or correct the job's [data] table"
             )
-        indexes.append(matches[0])
-    return indexes
+    return [matches[0] for matches in all_matches]
+
+
+def match_name(header: Sequence[str], name: str) -> list[int]:
+    """Return the indexes of the columns with exactly this name, or else in any letter case."""
+    exact_indexes = [index for index, each in enumerate(header) if each.strip() == name.strip()]
+    folded = fold_name(name)
+    return exact_indexes or [
+        index for index, each in enumerate(header) if fold_name(each) == folded
+    ]
 
 
 def is_number_text(text: str) -> bool:
@@ -99,8 +120,7 @@ def simplify_type(column: pa.ChunkedArray, location: ColumnLocation) -> pa.Chunk
     if pa.types.is_dictionary(column.type):
         column = column.cast(column.type.value_type)
     if isinstance(column.type, pa.UuidType):
-        cells = column.cast(column.type.storage_type).to_pylist()
-        return pa.array([cell and str(UUID(bytes=cell)) for cell in cells], pa.string())
+        return format_uuids(column)
     if isinstance(column.type, pa.BaseExtensionType):
         column = column.cast(column.type.storage_type)
     if pa.types.is_floating(column.type):
@@ -128,6 +148,11 @@ def simplify_type(column: pa.ChunkedArray, location: ColumnLocation) -> pa.Chunk
         raise location.create_error(
             is_invalid.index(True), "the text is not UTF-8; save the file as UTF-8"
         ) from None
+
+
+def format_uuids(column: pa.ChunkedArray) -> pa.Array:
+    cells = column.cast(column.type.storage_type).to_pylist()
+    return pa.array([cell and str(UUID(bytes=cell)) for cell in cells], pa.string())
 
 
 def _parse_numbers(

@@ -53,22 +53,25 @@ def read_csv_cells(
     signature: TableSignature | None = None,
     *,
     keeps_null_rows: bool,
+    extra_names: Sequence[str] = (),
     quote_aware_columns: Mapping[str, CategoricalSpec] | None = None,
 ) -> Iterator[CellBatch]:
     """Yield the rows below the header. Row numbers are those a spreadsheet shows.
 
+    The columns are those of `find_columns`.
     Blank lines are skipped, and so are rows of empty cells unless `keeps_null_rows` is set.
     In `quote_aware_columns`, it matters whether a cell was quoted, which Arrow does not report.
     """
     with open_text(path, signature) as file:
         sample = file.read(_SAMPLE_CHARACTERS)
-    header = replace(_find_header(path, sample, names), file_signature=signature)
-    indexes = find_columns(path, header.names, names)
+    header = replace(_find_header(path, sample, [*names, *extra_names]), file_signature=signature)
+    all_indexes = find_columns(path, header.names, names, extra_names)
+    indexes = list(dict.fromkeys(all_indexes))
     if sum(1 for _ in islice(io.StringIO(sample), header.line_count + 1)) <= header.line_count:
         return
     number_names = {
         index: name
-        for index, name in zip(indexes, names, strict=True)
+        for index, name in zip(indexes, names, strict=False)
         if name not in categorical_names
     }
     decimal_mark = _find_decimal_mark(path, header, number_names)
@@ -100,11 +103,12 @@ def read_csv_cells(
         table = restore_line_feeds(table.select(indexes), parsed, exact_rows)
         if is_skipped.any():
             table, row_numbers = table.filter(~is_skipped), row_numbers[~is_skipped]
-        columns = [
-            unquote_column(cells, index, row_numbers) if index in marked_indexes else cells
+        column_by_index = {
+            index: unquote_column(cells, index, row_numbers) if index in marked_indexes else cells
             for index, cells in zip(indexes, table.columns, strict=True)
-        ]
-        yield CellBatch(columns, row_numbers, decimal_mark)
+        }
+        columns = [column_by_index[index] for index in all_indexes]
+        yield CellBatch(columns, row_numbers, decimal_mark, 0, header.names, all_indexes)
     check_quoting(path, header, indexes, number_names)
 
 

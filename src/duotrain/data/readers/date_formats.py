@@ -5,29 +5,87 @@ import tomllib
 from contextlib import suppress
 from datetime import UTC, datetime
 from pathlib import Path
+from typing import Annotated
 
 import msgspec
 
 from duotrain.config.category_folding import fold_text
 from duotrain.config.category_values import NULL_TEXT, CategoryError
 from duotrain.config.job import Job
+from duotrain.data.sources.files import OPTIONS_SUFFIX
 from duotrain.errors import DataError
 
 _SAMPLE_TIME = datetime(2024, 11, 23, tzinfo=UTC)
+_EMPTY_DATE = re.compile("0[-0./: ]*")  # SAP writes 00000000 or 00.00.0000.
+_NANOSECOND_ZEROS = re.compile("(?<=[.,][0-9]{6})0{1,3}(?![0-9])")  # %f takes six digits.
+_OPTIONS_FILE = f"the file with the table's name plus {OPTIONS_SUFFIX}"
 
 
 class _TableOptions(msgspec.Struct, forbid_unknown_fields=True):
     date_formats: dict[str, str]
+    min_years: dict[str, Annotated[int, msgspec.Meta(ge=1, le=9900)]] = {}
 
 
-def read_date_formats(job: Job, table_path: Path) -> dict[str, str]:
-    """Return the `strptime` format of each column that has one. Other jobs' columns may appear."""
+class DateFormat(msgspec.Struct, frozen=True):
+    """A `strptime` format. A two-digit year is among the 100 years from `min_year`.
+
+    Without `is_strict`, cells are read as in a run before setup version 7.
+    """
+
+    pattern: str
+    min_year: int | None = None
+    is_strict: bool = True
+
+    def convert_date(self, text: str) -> str:
+        """Return `text` in ISO 8601, or "" for null. Raise CategoryError for any other text."""
+        text, pattern = fold_text(text), self.pattern
+        if NULL_TEXT.fullmatch(text) or (self.is_strict and _EMPTY_DATE.fullmatch(text)):
+            return ""
+        # A number type drops the leading zero of 01032024, which `strptime` would read as 10 March.
+        if match := re.fullmatch(r"([0-9]+)(?:\.0*)?", text):
+            text = match[1].zfill(len(_SAMPLE_TIME.strftime(pattern)))
+        if self.is_strict:
+            text, pattern = _NANOSECOND_ZEROS.sub("", text), fold_text(pattern, case_sensitive=True)
+        try:
+            time = _parse_time(text.upper(), pattern)
+            return (self._resolve_year(time, text) if self.is_strict else time).isoformat()
+        except CategoryError:
+            raise
+        except ValueError:
+            raise CategoryError(
+                f"does not have the date format {self.pattern!r}; correct the cell, or "
+                f"date_formats in {_OPTIONS_FILE}"
+            ) from None
+
+    def _resolve_year(self, time: datetime, text: str) -> datetime:
+        if "%j" in self.pattern and "366" in text and (time.month, time.day) == (1, 1):
+            raise ValueError("strptime continues a common year's day 366 in the next year")
+        if "%y" not in self.pattern and "%x" not in self.pattern:
+            return time
+        if self.min_year is not None:
+            return time.replace(year=self.min_year + (time.year - self.min_year) % 100)
+        if time.year > datetime.now(UTC).year:
+            raise CategoryError(
+                f"may be in {time.year - 100} or in {time.year}; export four-digit years, or put "
+                f"a line like min_years.COLUMN = 1930 in {_OPTIONS_FILE}, with the earliest year "
+                "that the column can have"
+            )
+        return time
+
+
+def get_options_path(table_path: Path) -> Path:
+    has_name = table_path.name not in ("", "..")
+    return Path(f"{table_path if has_name else table_path.resolve()}{OPTIONS_SUFFIX}")
+
+
+def read_date_formats(job: Job, table_path: Path, is_strict: bool) -> dict[str, DateFormat]:
+    """Return the formats by the column names that the file gives. It may name other jobs' too."""
     if not ((job.data.categorical or job.data.split_key) and job.get_rules().folds_categories):
         return {}
-    path = Path(f"{table_path}.toml")
+    path = get_options_path(table_path)
     try:
         document = tomllib.loads(path.read_text(encoding="utf-8-sig"))
-        date_formats = msgspec.convert(document, _TableOptions).date_formats
+        options = msgspec.convert(document, _TableOptions)
     except (FileNotFoundError, NotADirectoryError):
         return {}
     except (OSError, ValueError, msgspec.ValidationError) as error:
@@ -35,38 +93,32 @@ def read_date_formats(job: Job, table_path: Path) -> dict[str, str]:
             f"{path}: cannot read the date formats ({error}); write one line per column in UTF-8, "
             'like date_formats.opened = "%d.%m.%Y"'
         ) from None
-    for name, date_format in date_formats.items():
-        if not _is_complete_format(date_format):
+    if names := sorted(options.min_years.keys() - options.date_formats.keys()):
+        raise DataError(f"{path}: min_years.{names[0]} has no date_formats.{names[0]}; add it")
+    for name, pattern in options.date_formats.items():
+        subject = f"{path}: date_formats.{name} is {pattern!r}"
+        if not _is_complete_format(pattern):
             raise DataError(
-                f"{path}: date_formats.{name} is {date_format!r}; write it with one code each for "
-                'the day, the month and the year, like "%d.%m.%Y"'
+                f"{subject}; write it with one code each for the day, the month and the year, "
+                'like "%d.%m.%Y"'
             )
-    return date_formats
+        if is_strict and ("%I" in pattern) != ("%p" in pattern):
+            raise DataError(
+                f"{subject}, which loses AM and PM; use %I with %p for a 12-hour clock, or else %H"
+            )
+    return {
+        name: DateFormat(pattern, options.min_years.get(name), is_strict)
+        for name, pattern in options.date_formats.items()
+    }
 
 
-def convert_date(text: str, date_format: str) -> str:
-    """Return `text` in ISO 8601, or "" for null."""
-    if NULL_TEXT.fullmatch(text := fold_text(text)):
-        return ""
-    # A number type drops the leading zero of 01032024, which `strptime` would read as 10 March.
-    if match := re.fullmatch(r"([0-9]+)(?:\.0*)?", text):
-        text = match[1].zfill(len(_SAMPLE_TIME.strftime(date_format)))
-    try:
-        return _parse_time(text.upper(), date_format).isoformat()
-    except ValueError:
-        raise CategoryError(
-            f"does not have the date format {date_format!r}; correct the cell, or date_formats in "
-            "the file with the table's name plus .toml"
-        ) from None
-
-
-def _is_complete_format(date_format: str) -> bool:
+def _is_complete_format(pattern: str) -> bool:
     with suppress(ValueError, re.error):
-        time = _parse_time(_SAMPLE_TIME.strftime(date_format), date_format)
+        time = _parse_time(_SAMPLE_TIME.strftime(pattern), pattern)
         # `strptime` accepts the name of the host's zone for %Z, and ignores it.
-        return time.date() == _SAMPLE_TIME.date() and "%Z" not in date_format
+        return time.date() == _SAMPLE_TIME.date() and "%Z" not in pattern
     return False
 
 
-def _parse_time(text: str, date_format: str) -> datetime:
-    return datetime.strptime(text, date_format)  # noqa: DTZ007 (without a zone, it counts as UTC)
+def _parse_time(text: str, pattern: str) -> datetime:
+    return datetime.strptime(text, pattern)  # noqa: DTZ007 (without a zone, it counts as UTC)

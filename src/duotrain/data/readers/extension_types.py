@@ -2,13 +2,16 @@
 
 import base64
 import re
+from collections.abc import Collection
 from contextlib import suppress
+from pathlib import Path
 
 import msgspec
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
+from duotrain.config.run_rules import RunRules
 from duotrain.data.features import ColumnLocation
 
 # NumPy's unit for each pandas frequency, under its names before and since pandas 2.2.
@@ -25,6 +28,10 @@ _UNIT_BY_FREQUENCY = {
 }
 _EPOCH_YEAR = 1970
 _SPARK_DURATION = re.compile("interval (day|hour|minute|second)")
+_SPARK_MONTHS = re.compile("interval (year|month)")
+_MONTHS_MESSAGE = "the column has intervals of months, whose length varies; store them as numbers"
+# Arrow has few kernels for view types.
+_TYPE_BY_VIEW_TYPE = {pa.string_view(): pa.string(), pa.binary_view(): pa.binary()}
 
 
 class _PeriodMetadata(msgspec.Struct):
@@ -40,14 +47,58 @@ class _SparkSchema(msgspec.Struct):
     fields: list[_SparkField]
 
 
-def find_intervals(metadata: pq.FileMetaData) -> set[str]:
-    """Return the columns of Parquet's and Spark's interval types, which Arrow does not decode."""
-    names = {column.path for column in metadata.schema if column.converted_type == "INTERVAL"}
+class StoredTypes:
+    """Gives each column of one Parquet file the Arrow type of its values, whatever its role.
+
+    Without `is_strict`, the intervals of `number_names`, and Spark's intervals of months, stay
+    their stored integers, as in a run before setup version 7.
+    """
+
+    def __init__(
+        self,
+        path: Path,
+        file: pq.ParquetFile,
+        number_names: Collection[str],
+        rules: RunRules,
+        is_strict: bool,
+    ) -> None:
+        self._path, self._number_names = path, number_names
+        self._rules, self._is_strict = rules, is_strict
+        self._fields = {field.name: field for field in file.schema_arrow}
+        self._duration_types = find_encoded_durations(file.metadata)
+        spark_types = _read_spark_types(file.metadata).items()
+        self._month_names = {name for name, text in spark_types if _SPARK_MONTHS.match(text)}
+        self._interval_names = {name for name, text in spark_types if _SPARK_DURATION.match(text)}
+        self._interval_names.update(
+            column.path for column in file.metadata.schema if column.converted_type == "INTERVAL"
+        )
+
+    def convert_column(self, name: str, column: pa.Array) -> pa.Array:
+        if column.type in _TYPE_BY_VIEW_TYPE:
+            return column.cast(_TYPE_BY_VIEW_TYPE[column.type])
+        rules, is_number = self._rules, name in self._number_names
+        location = ColumnLocation(self._path, name, np.array([1]))
+        is_refused = self._is_strict and is_number
+        is_category = rules.normalizes_cell_forms and not is_number
+        has_integers = pa.types.is_int64(column.type)
+        if (is_refused or is_category) and name in self._duration_types and has_integers:
+            column = column.cast(self._duration_types[name])
+        if is_refused or (is_category and rules.folds_categories):
+            if name in self._interval_names:
+                column = decode_intervals(column, location)
+            elif self._is_strict and name in self._month_names and pa.types.is_int32(column.type):
+                raise location.create_error(0, _MONTHS_MESSAGE)
+        if rules.normalizes_cell_forms:
+            return decode_extension(column, self._fields[name], location, is_number)
+        return column
+
+
+def _read_spark_types(metadata: pq.FileMetaData) -> dict[str, str]:
     with suppress(msgspec.DecodeError):
         text = (metadata.metadata or {}).get(b"org.apache.spark.sql.parquet.row.metadata", b"")
         fields = msgspec.json.decode(text, type=_SparkSchema).fields
-        names |= {field.name for field in fields if _SPARK_DURATION.match(str(field.type))}
-    return names
+        return {field.name: str(field.type) for field in fields}
+    return {}
 
 
 def decode_intervals(column: pa.Array, location: ColumnLocation) -> pa.Array:
@@ -59,9 +110,7 @@ def decode_intervals(column: pa.Array, location: ColumnLocation) -> pa.Array:
     content = b"".join(column.fill_null(bytes(12)).to_pylist())
     months, days, milliseconds = np.frombuffer(content, "<u4").astype(np.int64).reshape(-1, 3).T
     if months.any():
-        raise location.create_error(
-            0, "the column has intervals of months, whose length varies; store them as numbers"
-        )
+        raise location.create_error(0, _MONTHS_MESSAGE)
     is_null = column.is_null().to_numpy(zero_copy_only=False)
     return pa.array(days * 86_400_000 + milliseconds, pa.duration("ms"), mask=is_null)
 

@@ -8,14 +8,9 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from duotrain.data.features import ColumnLocation
+from duotrain.config.run_rules import RunRules
 from duotrain.data.readers.cells import CellBatch, find_columns, fold_name
-from duotrain.data.readers.extension_types import (
-    decode_extension,
-    decode_intervals,
-    find_encoded_durations,
-    find_intervals,
-)
+from duotrain.data.readers.extension_types import StoredTypes
 from duotrain.data.readers.parquet_checks import (
     check_single_file,
     has_null_cell,
@@ -41,17 +36,15 @@ def read_parquet_cells(
     names: Sequence[str],
     batch_row_count: int,
     signature: TableSignature | None,
-    extension_names: Collection[str],
     *,
-    numeric_names: Collection[str],
-    fills_nulls: bool,
-    reads_intervals: bool,
+    extra_names: Sequence[str],
+    number_names: Collection[str],
+    rules: RunRules,
+    is_strict: bool,
 ) -> Iterator[CellBatch]:
     """Yield batches whose row numbers start at 1 and continue from one part file to the next.
 
-    In the columns `extension_names`, an extension type gives its values and not its storage.
-    With `fills_nulls`, a directory `name=value` supplies the nulls of the stored column `name`.
-    With `reads_intervals`, the intervals of Spark and DuckDB are durations and not their storage.
+    The columns are those of `find_columns`. `StoredTypes` describes the other options.
     """
     check_ancestors(path)
     next_number = 1
@@ -61,24 +54,37 @@ def read_parquet_cells(
     for part_index, part_path in enumerate(part_paths):
         partition = _parse_partition(part_path.relative_to(path))
         try:
-            with open_data_file(part_path, signature, part_index) as source:
+            with (
+                open_data_file(part_path, signature, part_index) as source,
+                _open_parquet_file(source) as file,
+            ):
+                check_single_file(part_path, source, file.metadata)
+                header = file.schema_arrow.names
+                header += [name for name in partition if name not in header]
+                indexes = find_columns(part_path, header, names, extra_names)
+                found_names = [header[index] for index in indexes]
+                found_numbers = {found_names[names.index(name)] for name in number_names}
+                stored_types = StoredTypes(part_path, file, found_numbers, rules, is_strict)
                 for columns in _read_columns(
-                    part_path,
-                    source,
-                    partition,
-                    names,
-                    extension_names,
-                    batch_row_count,
-                    numeric_names,
-                    fills_nulls,
-                    reads_intervals,
+                    part_path, file, partition, found_names, batch_row_count, stored_types, rules
                 ):
                     row_count = len(columns[0])
                     row_numbers = np.arange(next_number, next_number + row_count)
-                    yield CellBatch(columns, row_numbers, part_index=part_index)
+                    yield CellBatch(columns, row_numbers, ".", part_index, header, indexes)
                     next_number += row_count
         except (OSError, pa.ArrowException) as error:
             raise create_read_error(part_path, error) from error
+
+
+def _open_parquet_file(source: pa.NativeFile) -> pq.ParquetFile:
+    return pq.ParquetFile(
+        source,
+        buffer_size=_COLUMN_BUFFER_BYTES,
+        pre_buffer=False,
+        page_checksum_verification=True,
+        # In nanoseconds, Spark's timestamps overflow after the year 2262.
+        coerce_int96_timestamp_unit="us",
+    )
 
 
 def _parse_partition(relative_path: Path) -> dict[str, pa.Scalar]:
@@ -92,66 +98,39 @@ def _parse_partition(relative_path: Path) -> dict[str, pa.Scalar]:
 
 def _read_columns(
     path: Path,
-    source: pa.NativeFile,
+    file: pq.ParquetFile,
     partition: dict[str, pa.Scalar],
-    names: Sequence[str],
-    extension_names: Collection[str],
+    found_names: Sequence[str],
     batch_row_count: int,
-    numeric_names: Collection[str],
-    fills_nulls: bool,
-    reads_intervals: bool,
+    stored_types: StoredTypes,
+    rules: RunRules,
 ) -> Iterator[list[pa.Array]]:
-    with pq.ParquetFile(
-        source,
-        buffer_size=_COLUMN_BUFFER_BYTES,
-        pre_buffer=False,
-        page_checksum_verification=True,
-        # In nanoseconds, Spark's timestamps overflow after the year 2262.
-        coerce_int96_timestamp_unit="us",
-    ) as file:
-        check_single_file(path, source, file.metadata)
-        header = file.schema_arrow.names
-        constants = {name: value for name, value in partition.items() if name not in header}
-        header += constants
-        found_names = [header[index] for index in find_columns(path, header, names)]
-        stored_names = [name for name in found_names if name not in constants]
-        fields = {field.name: field for field in file.schema_arrow}
-        decoded_names = {found_names[names.index(name)] for name in extension_names}
-        duration_types = find_encoded_durations(file.metadata)
-        interval_names = find_intervals(file.metadata) if reads_intervals else set()
-        found_numeric_names = {found_names[names.index(name)] for name in numeric_names}
-        directory_values = {fold_name(name): value for name, value in partition.items()}
-        fill_values = {
-            name: directory_values[fold_name(name)]
-            for name in stored_names
-            if fills_nulls and fold_name(name) in directory_values and has_null_cell(file, name)
-        }
+    header = set(file.schema_arrow.names)
+    stored_names = [name for name in dict.fromkeys(found_names) if name in header]
+    directory_values = {fold_name(name): value for name, value in partition.items()}
+    fill_values = {
+        name: directory_values[fold_name(name)]
+        for name in stored_names
+        if rules.fills_partition_nulls
+        and fold_name(name) in directory_values
+        and has_null_cell(file, name)
+    }
 
-        def get_column(batch: pa.RecordBatch, name: str) -> pa.Array:
-            if name in constants:
-                return pa.repeat(constants[name], len(batch))
-            column = batch.column(name)
-            if name in decoded_names:
-                is_category = name not in found_numeric_names
-                if is_category and name in duration_types and pa.types.is_int64(column.type):
-                    column = column.cast(duration_types[name])
-                location = ColumnLocation(path, name, np.array([1]))
-                if is_category and name in interval_names:
-                    column = decode_intervals(column, location)
-                column = decode_extension(
-                    column, fields[name], location, name in found_numeric_names
-                )
-            if (value := fill_values.get(name)) is not None:
-                return merge_partition_value(path, name, column, value)
-            return column
+    def get_column(batch: pa.RecordBatch, name: str) -> pa.Array:
+        if name not in header:
+            return pa.repeat(partition[name], len(batch))
+        column = stored_types.convert_column(name, batch.column(name))
+        if (value := fill_values.get(name)) is not None:
+            return merge_partition_value(path, name, column, value)
+        return column
 
-        row_count = 0
-        for batch in file.iter_batches(batch_row_count, columns=stored_names):
-            row_count += len(batch)
-            yield [get_column(batch, name) for name in found_names]
-        # Some writers leave the file's count at 0, so a larger `row_count` is no damage.
-        if row_count < file.metadata.num_rows:
-            raise DataError(
-                f"{path}: the file declares {file.metadata.num_rows:,} rows, but {row_count:,} "
-                "could be read; it is damaged, so copy or export it again"
-            )
+    row_count = 0
+    for batch in file.iter_batches(batch_row_count, columns=stored_names):
+        row_count += len(batch)
+        yield [get_column(batch, name) for name in found_names]
+    # Some writers leave the file's count at 0, so a larger `row_count` is no damage.
+    if row_count < file.metadata.num_rows:
+        raise DataError(
+            f"{path}: the file declares {file.metadata.num_rows:,} rows, but {row_count:,} "
+            "could be read; it is damaged, so copy or export it again"
+        )

@@ -3,6 +3,7 @@
 import math
 from collections.abc import Collection, Generator, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from dataclasses import replace
 from pathlib import Path
 
@@ -19,18 +20,22 @@ from duotrain.data.features import (
     transform_numbers,
     transform_row_weights,
 )
+from duotrain.data.profiling.notation_census import SAMPLE_SIZE, NotationCensus
 from duotrain.data.profiling.profiler import CategoryCounter
-from duotrain.data.readers.category_cells import CategoryDecoder
-from duotrain.data.readers.cells import CellBatch, decode_numbers, fold_name
+from duotrain.data.readers.category_cells import CategoryDecoder, decode_key_texts
+from duotrain.data.readers.cells import CellBatch, decode_numbers, fold_name, match_name
 from duotrain.data.readers.csv_reader import read_csv_cells
-from duotrain.data.readers.date_formats import read_date_formats
+from duotrain.data.readers.date_formats import DateFormat, get_options_path, read_date_formats
 from duotrain.data.readers.ordered_map import open_generator_pool
 from duotrain.data.readers.parquet_reader import read_parquet_cells
-from duotrain.data.readers.split_hashes import Hashes, check_key_dates, hash_keys
+from duotrain.data.readers.split_hashes import Hashes, hash_keys
+from duotrain.data.sources.copies import check_copied_parts
 from duotrain.data.sources.files import (
     SUPPORTED_FORMS,
     TableSignature,
+    create_change_error,
     create_read_error,
+    get_file_signature,
     is_csv_file,
     is_parquet_table,
 )
@@ -50,7 +55,9 @@ def read_values(
     raw_names: Sequence[str] = (),
     column_forms: Collection[ColumnForm] = (),
 ) -> Iterator[ValueBatch]:
-    """Yield non-empty batches of checked values. `TableReader` describes the options."""
+    """Yield non-empty batches of one version of the table. `TableReader` describes the options."""
+    signature = get_file_signature(path)
+    check_copied_parts(path)
     reader = TableReader(
         job,
         path,
@@ -59,9 +66,11 @@ def read_values(
         raw_names=raw_names,
         column_forms=column_forms,
     )
-    for cells in reader.read_cells():
+    for cells in reader.read_cells(signature):
         values = np.zeros((len(job.data.column_names), len(cells.row_numbers)))
         yield reader.decode_cells(cells, values)[0]
+    if get_file_signature(path) != signature:  # A file can be rewritten while it is open.
+        raise create_change_error(path)
 
 
 class TableReader:
@@ -85,15 +94,16 @@ class TableReader:
     ) -> None:
         self._job, self._path, self._has_labels = job, path, has_labels
         self._names = names = job.data.column_names if has_labels else job.data.input_names
-        self._date_formats = read_date_formats(job, path)
-        self._decoders = _create_category_decoders(
-            job, self._date_formats, has_labels, column_forms
-        )
-        key = job.data.split_key if reads_split_key else None
-        self._key_name = _match_name(key, names) if key else None
-        self._raw_names = [_match_name(name, names) for name in raw_names]
-        key_names = [self._key_name] if self._key_name else []
-        self._read_names = tuple(dict.fromkeys([*names, *key_names, *self._raw_names]))
+        # Only a stored run depends on what its release accepted.
+        self._is_strict = not has_labels or job.get_rules().checks_tables_strictly
+        self._date_formats = read_date_formats(job, path, self._is_strict)
+        self._decoders = _create_category_decoders(job, has_labels, column_forms, self._is_strict)
+        key_names = [job.data.split_key] if reads_split_key and job.data.split_key else []
+        if not self._is_strict:
+            key_names = [_match_name(name, names) for name in key_names]
+        self._key_index = len(names) if key_names else None
+        self._read_names = (*names, *key_names, *raw_names)
+        self._raw_indexes = range(len(names) + len(key_names), len(self._read_names))
         self._is_text = is_csv_file(path)
         # Parsing text releases the GIL for long enough to gain from threads. Converting binary
         # columns does not: see journal/data-loading.md.
@@ -105,12 +115,15 @@ class TableReader:
     ) -> Generator[CellBatch, None, None]:
         """Yield non-empty batches. With a `signature`, each file that is opened must match it."""
         batches = _read_cells(self._job, self._path, self._read_names, signature, self._has_labels)
-        is_first = True
+        header: Sequence[str] = ()
         for cells in _prefetch_cells(batches):
-            if len(cells.row_numbers):
-                yield replace(cells, is_first=is_first)
-                is_first = False
-        if is_first:
+            if not len(cells.row_numbers):
+                continue
+            if cells.header != header:
+                header, date_formats = cells.header, self._resolve_date_formats(cells)
+                self._check_key_column(cells)
+            yield replace(cells, header=(), date_formats=date_formats)
+        if not header:
             raise DataError(
                 f"{self._path}: the file has no rows; add at least one row or remove the file"
             )
@@ -126,62 +139,104 @@ class TableReader:
 
         def decode_column(index: int) -> None:
             name, column, mark = self._names[index], cells.columns[index], cells.decimal_mark
-            location = ColumnLocation(self._path, name, cells.row_numbers)
-            if decoder := self._decoders.get(name):
-                counter = counters[name] if counters else None
-                values[index] = decoder.decode_column(column, location, mark, counter)
-            elif name == job.data.label:
-                values[index] = decode_numbers(column, mark, location, is_label=True) + 0.0
-                check_labels(job, values[index], location)
-            elif name == job.data.weight:
-                weights = decode_numbers(column, mark, location)
-                values[index] = transform_row_weights(job, weights, location)
-            else:
-                numbers = decode_numbers(column, mark, location)
-                transform_numbers(job, numbers, location, values[index])
-                if name in job.data.log1p:
-                    raw_numbers[name] = numbers
+            with self._locate_column(cells, index) as location:
+                if decoder := self._decoders.get(name):
+                    options = counters[name] if counters else None, cells.date_formats.get(index)
+                    values[index] = decoder.decode_column(column, location, mark, *options)
+                elif name == job.data.label:
+                    values[index] = decode_numbers(column, mark, location, is_label=True) + 0.0
+                    check_labels(job, values[index], location)
+                elif name == job.data.weight:
+                    weights = decode_numbers(column, mark, location)
+                    values[index] = transform_row_weights(job, weights, location)
+                else:
+                    numbers = decode_numbers(column, mark, location)
+                    transform_numbers(job, numbers, location, values[index])
+                    if name in job.data.log1p:
+                        raw_numbers[name] = numbers
 
-        raw_columns = [self._get_raw_column(cells, name) for name in self._raw_names]
+        raw_columns = [self._get_raw_column(cells, index) for index in self._raw_indexes]
         map_columns = self._pool.map if self._pool else map
         list(map_columns(decode_column, range(len(self._names))))
         return ValueBatch(values, cells.row_numbers, cells.part_index, raw_columns), raw_numbers
 
-    def hash_split_keys(self, cells: CellBatch) -> Hashes | None:
+    def hash_split_keys(self, cells: CellBatch, census: NotationCensus) -> Hashes | None:
         """Return None unless the job has `data.split_key` and `reads_split_key` is set."""
-        if (name := self._key_name) is None:
+        if (index := self._key_index) is None:
             return None
-        column, date_format = (
-            cells.columns[self._read_names.index(name)],
-            self._date_formats.get(name),
-        )
-        location = ColumnLocation(self._path, name, cells.row_numbers)
-        if cells.is_first and not date_format:
-            check_key_dates(column, location)
-        return hash_keys(column, location, cells.decimal_mark, date_format)
+        column, mark = cells.columns[index], cells.decimal_mark
+        options = cells.date_formats.get(index), self._is_strict
+        with self._locate_column(cells, index) as location:
+            hashes = hash_keys(column, location, mark, *options)
+            if self._is_strict:
+                rows = np.arange(0, len(column), -(-len(column) // SAMPLE_SIZE))
+                location = replace(location, row_numbers=cells.row_numbers[rows])
+                sample = decode_key_texts(column.take(rows), location, mark, *options)
+                census.add_cells(*sample, location)
+        return hashes
 
-    def _get_raw_column(self, cells: CellBatch, name: str) -> pa.ChunkedArray:
-        column = cells.columns[self._read_names.index(name)]
+    @contextmanager
+    def _locate_column(self, cells: CellBatch, index: int) -> Iterator[ColumnLocation]:
+        location = ColumnLocation(self._path, self._read_names[index], cells.row_numbers)
+        try:
+            yield location
+        except (pa.ArrowInvalid, pa.ArrowCapacityError, pa.ArrowNotImplementedError) as error:
+            cause = " ".join(str(error).split())[:200]
+            raise location.create_error(
+                0, f"cannot convert the cells ({cause}); store one number or short text per cell"
+            ) from None
+
+    def _resolve_date_formats(self, cells: CellBatch) -> dict[int, DateFormat]:
+        """Match each format's name to the file's header, like any other name of a column."""
+        if not self._is_strict:
+            formats = enumerate(map(self._date_formats.get, self._read_names))
+            return {index: date_format for index, date_format in formats if date_format}
+        job_names = [*self._job.data.column_names, self._job.data.split_key or ""]
+        path, format_by_header_index = get_options_path(self._path), dict[int, DateFormat]()
+        for name, date_format in self._date_formats.items():
+            if not (indexes := match_name(cells.header, name)) and not match_name(job_names, name):
+                raise DataError(
+                    f"{path}: date_formats.{name} names no column of {self._path.name}; "
+                    "correct the name, or remove the line"
+                )
+            for index in indexes:
+                if format_by_header_index.setdefault(index, date_format) != date_format:
+                    raise DataError(
+                        f"{path}: column {cells.header[index]!r} has two date formats; keep one"
+                    )
+        formats = enumerate(map(format_by_header_index.get, cells.header_indexes))
+        return {index: date_format for index, date_format in formats if date_format}
+
+    def _check_key_column(self, cells: CellBatch) -> None:
+        if self._key_index is None or not self._is_strict:
+            return
+        name = self._read_names[cells.header_indexes.index(cells.header_indexes[self._key_index])]
+        for role, role_name in ("label", self._job.data.label), ("weight", self._job.data.weight):
+            if name == role_name:
+                raise DataError(
+                    f"{self._path}: data.split_key names the {role} {name!r}, so the public "
+                    "held-out count could show how many rows a class has; name an identifier"
+                )
+
+    def _get_raw_column(self, cells: CellBatch, index: int) -> pa.ChunkedArray:
+        column = cells.columns[index]
         try:
             return column.cast(pa.string()) if self._is_text else column
         except pa.ArrowInvalid:
             raise DataError(
-                f"{self._path}: column {name!r} is not UTF-8; save it as UTF-8"
+                f"{self._path}: column {self._read_names[index]!r} is not UTF-8; save it as UTF-8"
             ) from None
 
 
 def _match_name(key: str, names: Sequence[str]) -> str:
-    """Return `key`, spelled like the declared column that it denotes, if there is one."""
+    """Before setup version 7, a declared column took precedence over one with the exact name."""
     if key in names:
         return key
     return next((name for name in names if fold_name(name) == fold_name(key)), key)
 
 
 def _create_category_decoders(
-    job: Job,
-    date_formats: Mapping[str, str],
-    is_training: bool,
-    column_forms: Collection[ColumnForm],
+    job: Job, is_training: bool, column_forms: Collection[ColumnForm], is_strict: bool
 ) -> Mapping[str, CategoryDecoder | LegacyDecoder]:
     rules, specs = job.get_rules(), job.data.categorical.items()
     if not rules.folds_categories:
@@ -189,7 +244,7 @@ def _create_category_decoders(
             name: LegacyDecoder(LegacyEncoder(spec, rules), is_training) for name, spec in specs
         }
     return {
-        name: CategoryDecoder(spec, date_formats.get(name), find_conflicts(column_forms, name))
+        name: CategoryDecoder(spec, find_conflicts(column_forms, name), is_strict)
         for name, spec in specs
     }
 
@@ -204,35 +259,41 @@ def _prefetch_cells(batches: Iterator[CellBatch]) -> Iterator[CellBatch]:
 
 
 def _read_cells(
-    job: Job, path: Path, names: tuple[str, ...], signature: TableSignature | None, has_labels: bool
+    job: Job,
+    path: Path,
+    read_names: tuple[str, ...],
+    signature: TableSignature | None,
+    has_labels: bool,
 ) -> Iterator[CellBatch]:
+    """`read_names` starts with the declared names, and the others may denote the same columns."""
     # BLAKE3 is fastest on lengths that are powers of two.
     batch_row_count = min(
-        2 ** round(math.log2(_BATCH_VALUE_COUNT / len(names))), _MAX_BATCH_ROW_COUNT
+        2 ** round(math.log2(_BATCH_VALUE_COUNT / len(set(read_names)))), _MAX_BATCH_ROW_COUNT
     )
-    rules = job.get_rules()
+    rules, names = job.get_rules(), job.data.column_names if has_labels else job.data.input_names
+    is_strict = not has_labels or rules.checks_tables_strictly
+    number_names = set(names).difference(job.data.categorical)
     try:
         if is_parquet_table(path):
-            extension_names = set(names if rules.normalizes_cell_forms else ())
             yield from read_parquet_cells(
                 path,
                 names,
                 batch_row_count,
                 signature,
-                extension_names,
-                numeric_names=job.data.numeric,
-                fills_nulls=rules.fills_partition_nulls,
-                reads_intervals=rules.folds_categories,
+                extra_names=read_names[len(names) :],
+                number_names=number_names if is_strict else job.data.numeric,
+                rules=rules,
+                is_strict=is_strict,
             )
         elif is_csv_file(path):
-            target_names = [job.data.label, job.data.weight] if has_labels else []
             yield from read_csv_cells(
                 path,
                 names,
-                set(names).difference(job.data.numeric, target_names),
+                job.data.categorical,
                 batch_row_count,
                 signature,
                 keeps_null_rows=not has_labels,  # A row of nulls is a valid row to score.
+                extra_names=read_names[len(names) :],
                 quote_aware_columns=job.data.categorical if rules.normalizes_cell_forms else None,
             )
         else:

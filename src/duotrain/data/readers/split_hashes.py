@@ -3,7 +3,6 @@
 A warm start relies on getting the hashes of the earlier run, so a change needs a new setup version.
 """
 
-import re
 from collections.abc import Sequence
 
 import numpy as np
@@ -13,15 +12,14 @@ from numpy.typing import NDArray
 
 from duotrain.config.category_values import (
     DATE_DIGITS_TEXT,
-    DATE_REMEDY,
     DIGIT_BY_BOOLEAN_WORD,
     NULL_TEXT,
-    REGIONAL_DATE_PATTERN,
     VALUE_TEXT,
 )
 from duotrain.data.features import ColumnLocation
 from duotrain.data.readers.category_cells import decode_key_texts
 from duotrain.data.readers.cells import simplify_type
+from duotrain.data.readers.date_formats import DateFormat
 from duotrain.ring.types import Floats
 
 Hashes = NDArray[np.uint64]
@@ -31,7 +29,6 @@ NULL_KEY_HASH = _SEED
 _BYTE_MASKS = np.array([256**count - 1 for count in range(9)], np.uint64)
 _SEPARATORS = "- .,'/"
 _PREFIX_CHARACTERS = "0x\\*"  # Of padding, hexadecimal literals and masked card numbers.
-_DATE_SAMPLE_SIZE = 1000
 _INTEGER_OR_UUID = "^(?:[1-9][0-9]*|[0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12})$"
 _PADDED_INTEGER = r"^0*[1-9][0-9]*(?:\.0)?$"
 _HEXADECIMAL = "^0*[1-9a-f][0-9a-f]{15,}$"
@@ -65,7 +62,8 @@ def hash_keys(
     column: pa.ChunkedArray,
     location: ColumnLocation,
     decimal_mark: str | None,
-    date_format: str | None,
+    date_format: DateFormat | None,
+    is_strict: bool = True,
 ) -> Hashes:
     """Hash each cell's canonical text without its formatting. Null gets NULL_KEY_HASH.
 
@@ -83,18 +81,10 @@ def hash_keys(
             ),
             decimal_mark,
             date_format,
+            is_strict,
         )
         texts = pc.replace_with_mask(texts, is_other, pa.array(other_texts).take(positions))
     return _hash_texts(_remove_formatting(texts))
-
-
-def check_key_dates(column: pa.ChunkedArray, location: ColumnLocation) -> None:
-    """Refuse keys that are dates in an unknown order. Only a few identifiers resemble a date."""
-    texts = set(decode_key_texts(column[:_DATE_SAMPLE_SIZE], location, None)[0]) - {""}
-    if texts and all(re.fullmatch(REGIONAL_DATE_PATTERN, text) for text in texts):
-        raise location.create_error(
-            0, f"data.split_key has dates in a regional notation; {DATE_REMEDY}"
-        )
 
 
 def _remove_formatting(texts: pa.Array) -> pa.Array:

@@ -17,6 +17,7 @@ from duotrain.errors import DataError
 PARQUET_SUFFIXES = (".parquet", ".parq", ".pq", ".pqt")
 CSV_SUFFIXES = (".csv", ".tsv")
 CODEC_BY_SUFFIX = {".gz": "gzip", ".bz2": "bz2", ".zst": "zstd", ".lz4": "lz4"}
+OPTIONS_SUFFIX = ".toml"
 SUPPORTED_FORMS = ".parquet, .csv, .csv.gz or a directory of Parquet part files"
 
 # One entry per file: its size, times and inode, and a hash of its name.
@@ -68,21 +69,26 @@ _STAGING_NAME = re.compile(r"_(\w*_)?(te?mp|staging|scratch)(?![a-z])", re.IGNOR
 def find_silo_files(data_directory: Path, *, is_new_run: bool = True) -> dict[str, Path]:
     """Return each silo's table, sorted by name. The name is the table's without its suffixes.
 
-    An existing run cannot rename its silos, so only a new run refuses doubtful names. Nor can it
-    skip a silo, so it ignores the directories that have no Parquet or CSV file.
+    An existing run cannot rename its silos, so only a new run refuses doubtful names and copies.
+    Nor can it skip a silo, so it ignores the directories that have no Parquet or CSV file.
     """
     tables = _list_tables(data_directory, is_new_run=is_new_run)
     if is_new_run:
         check_silo_names(tables)
     if not tables:
         raise DataError(f"{data_directory}: no data file; add one .parquet or .csv file per silo")
-    for name, path in _list_validation_tables(data_directory, is_new_run=is_new_run).items():
+    validation_tables = _list_validation_tables(data_directory, is_new_run=is_new_run)
+    for name, path in validation_tables.items():
         if name not in tables:
             names = ", ".join(map(repr, list(tables)[:10])) + (", ..." if len(tables) > 10 else "")
             raise DataError(
                 f"{path}: the validation file matches no silo ({names}); "
                 "give it the name of its silo's training file, or remove it"
             )
+    if is_new_run:
+        from duotrain.data.sources.copies import check_copied_tables
+
+        check_copied_tables([*tables.items(), *validation_tables.items()])
     return tables
 
 

@@ -93,7 +93,10 @@ def _add_encoding(
 
 
 def _add_form_test(builder: GraphBuilder, form: CellForm, folded_texts: str, texts: str) -> str:
-    """Return whether `classify_cell` gives `form`, which is not "other". `texts` are canonical."""
+    """Return whether `classify_cell` gives `form`. `texts` are canonical."""
+    if form == "other":
+        patterns = CANONICAL_NUMBER, CANONICAL_DATE, PLACEHOLDER
+        return _add_conjunction(builder, *((texts, pattern, False) for pattern in patterns))
     if form == "date":
         return _add_conjunction(
             builder, (texts, CANONICAL_DATE, True), (folded_texts, DATE_NOTATION, True)

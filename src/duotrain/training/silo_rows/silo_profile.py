@@ -22,6 +22,7 @@ from duotrain.data.profiling.profile import (
     summarize_moments,
 )
 from duotrain.data.profiling.profile_warnings import (
+    COPIED_SHARE,
     find_anomalies,
     find_differences,
     find_holdout_anomalies,
@@ -29,7 +30,7 @@ from duotrain.data.profiling.profile_warnings import (
 from duotrain.data.profiling.row_samples import estimate_repeated_share
 from duotrain.data.statistics import ALL_NULL_STD, Statistics, decode_moments
 from duotrain.data.weight_totals import get_min_weight
-from duotrain.errors import StorageError
+from duotrain.errors import DataError, StorageError
 from duotrain.ring.types import Words
 
 PROFILE_FILE_NAME = "profile.json"
@@ -63,6 +64,7 @@ class SiloProfile(msgspec.Struct, frozen=True):
 def create_silo_profile(
     job: Job, training: TableSummary, validation: TableSummary | None = None
 ) -> SiloProfile:
+    """Raise DataError if the validation file is a copy of training rows."""
     warnings = list(find_anomalies(training.profile, training.suspects, "training"))
     if training.holdout_profile is not None:
         counts = training.row_count, training.holdout.held_out_count
@@ -87,6 +89,9 @@ def create_silo_profile(
             f"about {share:.0%} of the validation file repeats rows of the training file, which "
             "raises the validation metrics; remove those rows from one of the files"
         )
+        is_refused = job.get_rules().checks_tables_strictly and not job.training.is_evaluation
+        if is_refused and share >= COPIED_SHARE:
+            raise DataError(warnings[-1])
     return SiloProfile(FORMAT_VERSION, training.profile, validation.profile, warnings)
 
 

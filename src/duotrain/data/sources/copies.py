@@ -1,0 +1,95 @@
+"""Refuses files that are copies of other files of a run, whose rows would count twice."""
+
+import filecmp
+import os
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+
+from duotrain.data.sources.files import create_read_error, is_csv_file, list_table_files
+from duotrain.data.sources.silo_names import COPY_STEM
+from duotrain.errors import DataError
+
+# Smaller files, above all empty parts, can be equal by chance.
+MIN_COPIED_ROW_COUNT, _MIN_CSV_BYTES = 20, 100
+_SAMPLE_BYTES = 2**12
+
+
+def check_copied_parts(table_path: Path) -> None:
+    """Raise DataError if a directory or a part file of the table is a copy of another."""
+    parts = list_table_files(table_path)
+    directories = {parent for part in parts for parent in part.relative_to(table_path).parents}
+    for directory in sorted(directories):
+        match = COPY_STEM.fullmatch(directory.name)
+        if match and directory.parent / match[1] in directories:
+            raise DataError(
+                f"{table_path / directory}: the name is that of a copy of {match[1]}, whose rows "
+                "would be read twice; remove the directory, or rename it if it holds other rows"
+            )
+    for original, copy in _iterate_equal_files(parts):
+        if _read_shape(copy)[0] >= MIN_COPIED_ROW_COUNT:
+            raise _create_copy_error(original, copy)
+
+
+def check_copied_tables(tables: Iterable[tuple[str, Path]]) -> None:
+    """Raise DataError if two silos have a file with the same bytes. Each table has a silo's name.
+
+    A silo compares its own training and validation rows, whatever their formats.
+    """
+    table_by_file = {file: table for table in tables for file in list_table_files(table[1])}
+    for original, copy in _iterate_equal_files(table_by_file):
+        (name, _), (other_name, path) = table_by_file[original], table_by_file[copy]
+        if name == other_name:
+            continue
+        if is_csv_file(copy):
+            is_large = copy.stat().st_size >= _MIN_CSV_BYTES
+        else:
+            row_count, column_count = _read_shape(copy)
+            is_large = row_count * (column_count if copy == path else 1) >= MIN_COPIED_ROW_COUNT
+        if is_large:
+            raise _create_copy_error(original, copy)
+
+
+def _create_copy_error(original: Path, copy: Path) -> DataError:
+    return DataError(
+        f"{copy}: the file is a copy of {original}, so its rows would count twice; "
+        "remove one of them, or export the rows that belong there"
+    )
+
+
+def _iterate_equal_files(files: Iterable[Path]) -> Iterator[tuple[Path, Path]]:
+    """Read only files of equal size, and those in full only if both their ends are equal."""
+    files_by_size: dict[int, list[Path]] = {}
+    file = Path()
+    try:
+        for file in files:
+            files_by_size.setdefault(file.stat().st_size, []).append(file)
+        for group in filter(lambda group: len(group) > 1, files_by_size.values()):
+            originals_by_sample: dict[int, list[Path]] = {}
+            for file in group:
+                originals = originals_by_sample.setdefault(hash(_read_ends(file)), [])
+                equal_files = (each for each in originals if filecmp.cmp(each, file, shallow=False))
+                if original := next(equal_files, None):
+                    yield original, file
+                else:
+                    originals.append(file)
+    except OSError as error:
+        raise create_read_error(file, error) from error
+
+
+def _read_ends(path: Path) -> bytes:
+    with path.open("rb") as file:
+        prefix = file.read(_SAMPLE_BYTES)
+        file.seek(max(0, file.seek(0, os.SEEK_END) - _SAMPLE_BYTES))
+        return prefix + file.read()
+
+
+def _read_shape(path: Path) -> tuple[int, int]:
+    """Return the row and column counts, or zeros for a file whose reader will report an error."""
+    import pyarrow as pa
+    import pyarrow.parquet as pq
+
+    try:
+        metadata = pq.read_metadata(path)
+    except (OSError, pa.ArrowException):
+        return 0, 0
+    return metadata.num_rows, metadata.num_columns

@@ -1,0 +1,378 @@
+"""A table gives the values that its bank meant, or a refusal that names the cause."""
+
+import csv
+import datetime as dt
+import json
+import os
+import shutil
+import unicodedata
+import uuid
+from decimal import Decimal
+from pathlib import Path
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.csv
+import pyarrow.parquet as pq
+import pytest
+
+from duotrain.config.run_rules import RunRules
+from duotrain.data.readers import reader
+from duotrain.data.readers.reader import read_values
+from duotrain.data.sources.files import find_silo_files
+from duotrain.data.statistics import compute_statistics
+from duotrain.errors import DataError
+from duotrain.inference.score_writer import write_tables
+from duotrain.training.silo_rows.silo_data import SiloData
+from support.data_fixtures import create_job
+
+ROW_COUNT = 2000
+GENERATOR = np.random.default_rng(0)
+LABELS = GENERATOR.random(ROW_COUNT) < 0.03
+IDS = GENERATOR.integers(4 * 10**15, 5 * 10**15, ROW_COUNT)
+TABLE = pa.table({"x": GENERATOR.normal(size=ROW_COUNT), "y": LABELS})
+DAYS = [dt.date(2024, 1, 1) + dt.timedelta(index % 300) for index in range(ROW_COUNT)]
+KEY_DATA = {"split_key": "c", "validation_fraction": 0.5}
+HASHED_DATA = {"categorical": {"c": {"buckets": 4000}}}
+FILE_NAMES = pytest.mark.parametrize("name", ["bank.parquet", "bank.csv"])
+
+
+def write_table(path, options="", table=TABLE, **columns):
+    path.parent.mkdir(parents=True, exist_ok=True)
+    table = table.slice(0, min(map(len, columns.values()), default=len(table)))
+    for name, cells in columns.items():
+        table = table.append_column(name, pa.array(cells))
+    (pyarrow.csv.write_csv if path.suffix == ".csv" else pq.write_table)(table, path)
+    if options:
+        Path(f"{path}.toml").write_text(options, encoding="utf-8")
+    return path
+
+
+def scan_table(path, data=None, validation_path=None, setup_version=7):
+    job = create_job(data=data or {}).replace_rules(RunRules(setup_version))
+    silo = SiloData(job, path, validation_path, path.parent / ".cache", isolate=False)
+    silo.scan_files()
+    return silo
+
+
+def read_categories(path, **column):
+    job = create_job(data={"categorical": {"c": {"buckets": 4000} | column}})
+    return [each for batch in read_values(job, path, has_labels=False) for each in batch.values[1]]
+
+
+@pytest.mark.parametrize(
+    "keys",
+    [
+        np.where(LABELS, 10, 1),
+        np.where(LABELS, 1, 10),
+        np.where(LABELS & (IDS % 5 > 0), "yes", "no"),
+        pa.array(IDS, mask=~LABELS),
+        pa.array(IDS, mask=LABELS),
+        np.where(LABELS, IDS, 0),
+    ],
+    ids=["weight", "reversed", "flag", "chargeback ID", "null for fraud", "placeholder"],
+)
+def test_held_out_count_never_counts_a_class(tmp_path, keys):
+    path, refusal_count = write_table(tmp_path / "bank.parquet", c=keys), 0
+    for fraction in np.arange(1, 10) / 10:
+        try:
+            silo = scan_table(path, KEY_DATA | {"validation_fraction": float(fraction)})
+        except DataError as error:
+            refusal_count += "split_key 'c' follows the label" in str(error)
+        else:
+            assert silo.holdout.held_out_count in (0, ROW_COUNT)
+    assert refusal_count
+    scan_table(path, KEY_DATA, setup_version=6)
+
+
+@pytest.mark.parametrize("card_count", [12, 100, 2000])
+def test_cards_with_only_fraud_are_an_ordinary_key(tmp_path, card_count):
+    cards = np.where(LABELS, -(IDS % 6), IDS % card_count)
+    path = write_table(tmp_path / "bank.parquet", c=pa.array(cards, mask=IDS % 97 == 0))
+    for fraction in 0.2, 0.5, 0.8:
+        scan_table(path, KEY_DATA | {"validation_fraction": fraction})
+
+
+@FILE_NAMES
+@pytest.mark.parametrize("role", ["label", "weight"])
+def test_key_is_neither_the_label_nor_the_weight_in_any_spelling(tmp_path, name, role):
+    path = write_table(tmp_path / name, fraudé=LABELS)
+    data = KEY_DATA | {role: "fraudé", "split_key": unicodedata.normalize("NFD", "FRAUDÉ")}
+    with pytest.raises(DataError, match=f"split_key names the {role}"):
+        scan_table(path, data)
+
+
+@FILE_NAMES
+def test_exact_name_selects_the_key_and_the_id_column(tmp_path, name):
+    path = write_table(tmp_path / name, c=IDS % 7, C=IDS, other=IDS)
+    bitmaps = [
+        scan_table(path, HASHED_DATA | KEY_DATA | {"split_key": key}, None, version).holdout.bitmap
+        for key, version in [("C", 7), ("other", 7), ("C", 6), ("c", 7)]
+    ]
+    assert bitmaps[0] == bitmaps[1] != bitmaps[2] == bitmaps[3]
+    job = create_job(data=HASHED_DATA)
+    (batch,) = read_values(job, path, has_labels=False, raw_names=["C", "X", "c"])
+    assert batch.raw_columns[0].cast(pa.int64()).to_pylist() == IDS.tolist()
+    assert batch.raw_columns[2].cast(pa.int64()).to_pylist() == (IDS % 7).tolist()
+
+
+@FILE_NAMES
+def test_date_format_follows_the_name_in_the_header(tmp_path, name, monkeypatch):
+    expected = read_categories(write_table(tmp_path / "iso.csv", c=["2024-03-01"]))
+    for header_name, format_name in ("C", "C"), ("C", "c"), ("c", "C"):
+        options = f'date_formats.{format_name} = "%Y%d%m"'
+        path = write_table(tmp_path / name, options, **{header_name: ["20240103"]})
+        assert read_categories(path) == expected
+    path = write_table(path, 'date_formats.C = "%Y%d%m"', c=["20240301"], C=["20240103"])
+    assert read_categories(path) == expected
+    with pytest.raises(DataError, match=r"date_formats\.cc names no column"):
+        read_categories(write_table(path, 'date_formats.cc = "%Y%d%m"', c=["20240103"]))
+    scan_table(path, HASHED_DATA, setup_version=6)
+    write_table(tmp_path / "parts/0.parquet", c=["20240103"])
+    (tmp_path / "parts.toml").write_text('date_formats.c = "%Y%d%m"')
+    monkeypatch.chdir(tmp_path / "parts")
+    assert read_categories(Path()) == expected
+
+
+@pytest.mark.parametrize(
+    ("pattern", "cell", "min_year", "expected"),
+    [
+        ("%d-%b-%y", "14-MAR-55", 1930, "1955-03-14"),
+        ("%d-%b-%y", "14-MAR-75", 2000, "2075-03-14"),
+        ("%d-%b-%y", "14-MAR-24", None, "2024-03-14"),
+        ("%d-%b-%y", "14-MAR-68", None, DataError("may be in 1968 or in 2068.*min_years")),
+        ("%d-%b-%y", "29-FEB-00", 1900, DataError("does not have the date format")),
+        ("%Y%j", "2024366", None, "2024-12-31"),
+        ("%Y%j", "2023366", None, DataError("does not have the date format")),
+        ("%d.%m.%Y %H:%M %p", "01.03.2024 10:30 PM", None, DataError("loses AM and PM")),
+        ("%d/%m/%Y à %H:%M", "01/03/2024 à 10:30", None, "2024-03-01 10:30"),
+        ("%Y년 %m월 %d일", "2024년 03월 01일", None, "2024-03-01"),
+        (
+            "%d-%b-%y %I.%M.%S.%f %p",
+            "01-MAR-24 10.30.00.500000000 PM",
+            None,
+            "2024-03-01 22:30:00.5",
+        ),
+        ("%d.%m.%Y", "00.00.0000", None, ""),
+        ("%Y%m%d", "00000000", None, ""),
+    ],
+)
+def test_date_format_gives_the_date_or_a_refusal(tmp_path, pattern, cell, min_year, expected):
+    options = f'date_formats.c = "{pattern}"\n' + (f"min_years.c = {min_year}" if min_year else "")
+    path = write_table(tmp_path / "bank.csv", options, c=[cell])
+    if isinstance(expected, DataError):
+        with pytest.raises(DataError, match=str(expected)):
+            read_categories(path)
+    else:
+        expected_path = write_table(tmp_path / "iso.csv", c=[expected])
+        assert read_categories(path) == read_categories(expected_path)
+
+
+@pytest.mark.parametrize("data", [KEY_DATA, HASHED_DATA], ids=["key", "category"])
+@pytest.mark.parametrize(
+    "notation",
+    [
+        "%Y年%-m月%-d日",
+        "%Y년 %-m월 %-d일 %H:%M",
+        "%Y. %-m. %-d.",
+        "%d.%m.%Y.",
+        "%d.%m.%Y \N{CYRILLIC SMALL LETTER GHE}.",
+        "%-d.%-m.%y",
+        "%-d-%-m-%y",
+        "%-dst %B %Y",
+        "%Y. március %-d.",
+        "ngày %-d tháng %-m năm %Y",
+        "%Y-%m-%dZ",
+        "%Y-%m-%d+01:00",
+        "/Date(17092%j00000)/",
+        "{ts '%Y-%m-%d 00:00:00'}",
+        "%d/%m/%Y",
+    ],
+)
+def test_column_of_dates_in_an_unknown_notation_is_refused(tmp_path, data, notation):
+    cells = [None] * 1200 + ["unknown"] + [day.strftime(notation) for day in DAYS[:799]]
+    with pytest.raises(DataError, match=r"column 'c'.*regional notation.*date_formats"):
+        scan_table(write_table(tmp_path / "bank.csv", c=cells), data)
+
+
+@pytest.mark.parametrize("data", [KEY_DATA, HASHED_DATA], ids=["key", "category"])
+@pytest.mark.parametrize(
+    "format_code",
+    [
+        lambda index: f"{index % 9}.{index % 17}.{index % 41}",
+        lambda index: f"{DAYS[index]}-{index:04}",
+        lambda index: f"INV-{DAYS[index]}",
+        lambda index: f"10.1.{index % 12}.{index % 31}",
+        lambda index: "Expo 2024" if index else "shop " + "abc"[index % 3] * index,
+        lambda index: str(IDS[index]),
+    ],
+)
+def test_codes_that_resemble_dates_are_accepted(tmp_path, data, format_code):
+    scan_table(write_table(tmp_path / "bank.csv", c=list(map(format_code, range(600)))), data)
+
+
+def test_key_must_have_its_date_format(tmp_path):
+    cells = [f"{day:%d/%m/%Y}" for day in DAYS]
+    path = write_table(tmp_path / "bank.csv", 'date_formats.c = "%d.%m.%Y"', c=cells)
+    with pytest.raises(DataError, match="does not have the date format"):
+        scan_table(path, KEY_DATA)
+    scan_table(path, KEY_DATA, setup_version=6)
+
+
+@pytest.mark.parametrize("data", [KEY_DATA, HASHED_DATA], ids=["key", "category"])
+@pytest.mark.parametrize(
+    "round_number",
+    [
+        lambda number: f"{number:.7E}".replace("+", ""),
+        lambda number: f"{number:.5e}".replace("+", "+0"),
+        lambda number: f"-{number:.5E}",
+        lambda number: f"{number / 10**6:.5e}",
+        lambda number: f"0.{number // 10**8}E16",
+        lambda number: f"{number * 100.0:.18e}",
+        lambda number: str(number // 10 * 10),
+    ],
+)
+def test_rounded_identifiers_are_refused_in_any_notation(tmp_path, data, round_number):
+    path = write_table(tmp_path / "bank.csv", c=list(map(round_number, IDS.tolist())))
+    with pytest.raises(DataError, match="rounded"):
+        scan_table(path, data)
+    scan_table(path, data, setup_version=6)
+
+
+def test_exact_integers_with_an_exponent_are_keys(tmp_path):
+    numbers = [100000, 125000000, 4123456789012345, 12345678]
+    texts = ["1e+05", "1.25e+08", "4.123456789012345E15", "1.2345678E7"]
+    expected, actual = (
+        scan_table(write_table(tmp_path / f"{index}.csv", c=cells), KEY_DATA).holdout.bitmap
+        for index, cells in enumerate([numbers, texts])
+    )
+    assert actual == expected
+
+
+@pytest.mark.parametrize(
+    ("spark_type", "stored_type", "data"),
+    [
+        ("interval day", pa.int64(), {"numeric": ["c"]}),
+        ("interval hour to second", pa.int64(), {"numeric": ["c"], "log1p": ["c"]}),
+        ("interval month", pa.int32(), {"numeric": ["c"]}),
+        ("interval year to month", pa.int32(), HASHED_DATA),
+        ("", pa.dictionary(pa.int32(), pa.duration("s")), {"numeric": ["c"]}),
+    ],
+)
+def test_interval_is_never_its_stored_integer(tmp_path, spark_type, stored_type, data):
+    schema = json.dumps({"fields": [{"name": "c", "type": spark_type}]})
+    table = TABLE.replace_schema_metadata({"org.apache.spark.sql.parquet.row.metadata": schema})
+    cells = pa.array([1, 2], getattr(stored_type, "value_type", stored_type))
+    cells = cells if spark_type else cells.dictionary_encode()
+    path = write_table(tmp_path / "bank.parquet", table=table, c=cells)
+    with pytest.raises(DataError, match=r"column 'c'.*(is not numeric|intervals of months)"):
+        scan_table(path, data)
+    scan_table(path, data, setup_version=6)
+
+
+def test_interval_text_without_a_parser_is_refused(tmp_path):
+    with pytest.raises(DataError, match="intervals in an unsupported notation"):
+        scan_table(write_table(tmp_path / "bank.csv", c=["INTERVAL '01' HOUR"]), HASHED_DATA)
+
+
+@pytest.mark.parametrize("view_type", [pa.string_view(), pa.binary_view()])
+def test_view_type_gives_the_keys_of_text(tmp_path, view_type):
+    cells = pa.array([None, *(f"card {number}" for number in IDS[:99])])
+    expected, actual = (
+        scan_table(write_table(tmp_path / f"{index}.parquet", c=each), KEY_DATA).holdout.bitmap
+        for index, each in enumerate([cells, cells.cast(view_type)])
+    )
+    assert actual == expected
+
+
+def test_failed_conversion_names_the_column(tmp_path, monkeypatch):
+    def fail_conversion(*_):
+        raise pa.ArrowInvalid("Take operation overflowed binary array capacity")
+
+    monkeypatch.setattr("duotrain.data.readers.category_cells.simplify_type", fail_conversion)
+    with pytest.raises(DataError, match="column 'c': cannot convert the cells"):
+        scan_table(write_table(tmp_path / "bank.parquet", c=["a"]), HASHED_DATA)
+
+
+def test_decimal_zero_is_a_boolean(tmp_path):
+    cells = pa.array([Decimal(0), Decimal(1)], pa.decimal128(38, 10))
+    paths = write_table(tmp_path / "a.parquet", c=cells), write_table(tmp_path / "b.csv", c=[0, 1])
+    assert read_categories(paths[0], type="boolean") == read_categories(paths[1], type="boolean")
+
+
+@pytest.mark.parametrize("copy_name", ["c=web (1)", "c=web - Copy", "c=web - Kopie", "c=pos"])
+@pytest.mark.parametrize("copy_file", [shutil.copy, os.link])
+def test_copied_partition_is_refused(tmp_path, copy_name, copy_file):
+    directory = write_table(tmp_path / "bank/c=web/0.parquet").parent
+    shutil.copytree(directory, directory.with_name(copy_name), copy_function=copy_file)
+    with pytest.raises(DataError, match="copy of"):
+        scan_table(directory.parent, HASHED_DATA)
+    with pytest.raises(DataError, match="copy of"):
+        read_categories(directory.parent)
+    scan_table(directory.parent, HASHED_DATA, setup_version=6)
+
+
+def test_empty_and_tiny_parts_may_be_equal(tmp_path):
+    for index, row_count in enumerate([0, 0, 1, 1]):
+        write_table(tmp_path / f"bank/c={index}/0.parquet", table=TABLE[:row_count])
+    assert len(read_categories(tmp_path / "bank")) == 2
+
+
+@pytest.mark.parametrize("rows", [slice(None), slice(100, 400), slice(None, None, -1)])
+def test_validation_file_of_training_rows_is_refused(tmp_path, rows):
+    paths = write_table(tmp_path / "a.parquet"), write_table(tmp_path / "b.csv", table=TABLE[rows])
+    with pytest.raises(DataError, match="100% of the validation file repeats"):
+        scan_table(paths[0], validation_path=paths[1])
+    scan_table(paths[0], validation_path=paths[1], setup_version=6)
+
+
+@pytest.mark.parametrize("copy_file", [shutil.copy, os.symlink])
+@pytest.mark.parametrize("suffix", [".parquet", ".csv"])
+@pytest.mark.parametrize("copy_name", ["latest", "validation/b"])
+def test_copy_of_another_silos_table_is_refused(tmp_path, copy_name, suffix, copy_file):
+    write_table(tmp_path / "b.parquet", table=TABLE[:50])
+    (tmp_path / "validation").mkdir()
+    copy_file(write_table(tmp_path / f"a{suffix}"), tmp_path / f"{copy_name}{suffix}")
+    with pytest.raises(DataError, match=f"{copy_name}{suffix}: the file is a copy of"):
+        find_silo_files(tmp_path)
+    assert "a" in find_silo_files(tmp_path, is_new_run=False)
+
+
+@pytest.mark.parametrize("name", ["parts", "bank.csv", "bank.parquet"])
+def test_scoring_refuses_an_input_that_is_replaced_meanwhile(tmp_path, monkeypatch, name):
+    monkeypatch.setattr(reader, "_MAX_BATCH_ROW_COUNT", 64)
+    for version, table in ("old", TABLE), ("new", TABLE[::-1]):
+        for index in range(8) if name == "parts" else ():
+            write_table(tmp_path / version / name / f"{index}.parquet", table=table[index::8])
+        if name != "parts":
+            write_table(tmp_path / version / name, table=table)
+    (tmp_path / "current").symlink_to("old")
+    (tmp_path / "next").symlink_to("new")
+    batches = read_values(create_job(), tmp_path / "current" / name, has_labels=False)
+    next(batches)
+    (tmp_path / "next").replace(tmp_path / "current")
+    with pytest.raises(DataError, match="changed while it was in use"):
+        list(batches)
+
+
+@pytest.mark.parametrize(
+    ("cells", "expected"),
+    [
+        ([4111111111111111.0, np.nan, None], ["4111111111111111", "", ""]),
+        ([4111111111111111.0, 0.5, np.inf], ["4111111111111111", "0.5", "inf"]),
+        (pa.array([uuid.UUID(int=7).bytes, None], pa.uuid()), [str(uuid.UUID(int=7)), ""]),
+    ],
+)
+def test_id_has_a_notation_that_depends_on_no_other_id(tmp_path, cells, expected):
+    table = pa.table({"id": cells, "score": np.ones(len(cells))})
+    write_tables(path := tmp_path / "scores.csv", [table], ["id"])
+    assert [row["id"] for row in csv.DictReader(path.read_text().splitlines())] == expected
+
+
+def test_cache_keeps_only_the_current_path_of_a_table(tmp_path, monkeypatch):
+    monkeypatch.setattr("duotrain.data.preparation.builder.SMALL_TABLE_VALUE_COUNT", 0)
+    for name in "a.parquet", "b.csv", "c.parquet":
+        silo = scan_table(write_table(tmp_path / name))
+        silo.open_tables(compute_statistics(create_job(), silo.scan_files().moments))
+    names = sorted(path.name[16:] for path in (tmp_path / ".cache/training").iterdir())
+    assert names == [".rows", ".rows.lock", ".scan", ".scan.lock"]
