@@ -37,7 +37,6 @@ from duotrain.runtime.certificate_expiry import schedule_expiry_warnings
 from duotrain.runtime.memory import check_process_memory
 from duotrain.runtime.open_files import check_file_limit
 from duotrain.runtime.options import (
-    CACHE_DIRECTORY_NAME,
     DEFAULT_ABSENCE_TIMEOUT_SECONDS,
     DEFAULT_LINGER_SECONDS,
     DEFAULT_REJOIN_TIMEOUT_SECONDS,
@@ -242,7 +241,7 @@ def start_silo(
 ) -> None:
     """Run a data owner's node. It only makes outbound connections."""
     from duotrain.commit.silo_head import SiloDisk
-    from duotrain.data.preparation.object_store import fetch_tables, is_s3_path
+    from duotrain.data.preparation.object_store import is_s3_path
     from duotrain.silo.process import run_silo
 
     options = _load_options(job, consortium, identity, state_directory, None, metrics)
@@ -264,10 +263,8 @@ def start_silo(
             # The silo may end before it runs, and `audit` fails a directory without a head file.
             SiloDisk(options.state_directory, is_locked=True).close()
             monitor.set_state("preparing")
-        cache_directory = options.state_directory / CACHE_DIRECTORY_NAME
-        data_path, validation_path = await run_in_daemon_thread(
-            lambda: fetch_tables(data, validation, cache_directory)
-        )
+        paths = data, validation
+        data_path, validation_path = await _fetch_tables(options, options.state_directory, paths)
         refusal = None
         if is_mse:
             from duotrain.reference.target_trial import find_target_refusal
@@ -280,6 +277,15 @@ def start_silo(
     _run_node(options, "silo", run_checked_silo)
 
 
+async def _fetch_tables(
+    options: NodeOptions, state_directory: Path, paths: tuple[Path, Path | None]
+) -> tuple[Path, Path | None]:
+    from duotrain.silo.run_tables import fetch_run_tables
+
+    arguments = options.job, options.consortium.run, options.identity.storage_key, state_directory
+    return await run_in_daemon_thread(lambda: fetch_run_tables(*arguments, paths))
+
+
 def _run_verification(
     options: NodeOptions,
     role: Role,
@@ -287,7 +293,6 @@ def _run_verification(
     process_count: int | None = None,
 ) -> None:
     """The node reads the training run's state directory, and writes to a subdirectory of it."""
-    from duotrain.data.preparation.object_store import fetch_tables
     from duotrain.verification.bank import VerifyingBank
     from duotrain.verification.result import get_verification_directory
     from duotrain.verification.server import run_verifying_server
@@ -299,8 +304,7 @@ def _run_verification(
     async def run_node(monitor: Monitor) -> None:
         if data_paths is None:
             return await run_verifying_server(options, SERVER_ROLES.index(role), directory, monitor)
-        cache_directory = directory / CACHE_DIRECTORY_NAME
-        paths = await run_in_daemon_thread(lambda: fetch_tables(*data_paths, cache_directory))
+        paths = await _fetch_tables(options, directory, data_paths)
         return await VerifyingBank(options, directory, paths, process_count, monitor).run()
 
     _run_node(options, role, run_node)

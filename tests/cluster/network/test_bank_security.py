@@ -60,7 +60,7 @@ def test_training_with_two_authorities_and_encrypted_keys(run, tmp_path):
 def test_silo_resumes_with_its_data_in_s3(run, monkeypatch):
     flags = run.nodes["bank-001"].flags
     with run_s3_server() as client, reserve_addresses(1) as (closed_address,):
-        client.create_dir("bank")
+        client.create_bucket(Bucket="bank")
         put_object(client, "bank/rows/part-0.parquet", flags["data"].read_bytes())
         flags["data"] = "s3://bank/rows/"
         with run.take_offline("bank-001"), monkeypatch.context() as patch:
@@ -69,11 +69,18 @@ def test_silo_resumes_with_its_data_in_s3(run, monkeypatch):
             error = run.wait_for_failure("bank-001", EXIT_TRANSIENT_FAILURE)
             assert error.startswith("error: s3://bank/rows: the bucket is unreachable")
         run.advance_to(5)
+        content = run.nodes["bank-000"].flags["data"].read_bytes()
+        put_object(client, "bank/rows/part-0.parquet", content)
         names = "job", "consortium", "identity", "state-dir", "data"
         options = [f"--{name}={flags[name]}" for name in names]
         check = run_cli("check", *options, "--offline", "--allow-gradient-sharing")
         assert check.returncode == 0, check.stdout
-        run.finish_and_verify()
+        assert "has changed, but the run keeps the rows" in check.stderr
+        with monkeypatch.context() as patch:
+            patch.setenv("AWS_ENDPOINT_URL", f"http://{closed_address}")
+            with run.take_offline("bank-001"):
+                pass
+            run.finish_and_verify()
 
 
 def test_helper_moves_while_the_other_nodes_keep_running(run):

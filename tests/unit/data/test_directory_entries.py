@@ -13,6 +13,7 @@ from duotrain.errors import DataError
 from support.cluster_harness import create_workspace
 from support.data_fixtures import create_job, load_rows
 
+pytestmark = pytest.mark.usefixtures("compare_with_s3")
 TABLE = pa.table({"x": [1, 2], "y": [0, 1]})
 
 

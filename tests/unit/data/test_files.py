@@ -12,6 +12,7 @@ from duotrain.data.sources.files import find_silo_files, find_validation_file, g
 from duotrain.errors import DataError
 from support.data_fixtures import create_job, load_rows
 
+pytestmark = pytest.mark.usefixtures("compare_with_s3")
 JOB = create_job(data={"categorical": {"c": {"buckets": 64}}})
 TABLE = pa.table({"x": range(12), "c": ["a/b"] * 6 + [None] * 6, "y": [0, 1] * 6})
 

@@ -26,6 +26,7 @@ from duotrain.inference.score_writer import write_tables
 from duotrain.training.silo_rows.silo_data import SiloData
 from support.data_fixtures import create_job
 
+pytestmark = pytest.mark.usefixtures("compare_with_s3")
 ROW_COUNT = 2000
 GENERATOR = np.random.default_rng(0)
 LABELS = GENERATOR.random(ROW_COUNT) < 0.03

@@ -11,6 +11,8 @@ from duotrain.errors import DataError
 from duotrain.training.silo_rows.silo_data import SiloData
 from support.data_fixtures import create_job
 
+pytestmark = pytest.mark.usefixtures("compare_with_s3")
+
 
 def create_table(values):
     return pa.table({"x": values, "y": np.random.default_rng(1).random(len(values)) < 0.2})

@@ -20,15 +20,15 @@ _CHILD_ENVIRONMENT = {"OPENBLAS_NUM_THREADS": "1", "MIMALLOC_ARENA_EAGER_COMMIT"
 _Request = TypeVar("_Request", bound=msgspec.Struct)
 
 
-def run_in_child(module_name: str, request: msgspec.Struct, data_name: str) -> None:
-    """Run a module that calls `serve_request`, and raise its DataError or StorageError."""
+def run_in_child(module_name: str, request: msgspec.Struct, data_name: str) -> str:
+    """Run a module that calls `serve_request`. Return its text, or raise its error."""
     for _ in range(_CHILD_ATTEMPT_COUNT):
         reply, exit_status = _run_child(module_name, request)
         if exit_status == 0:
-            failure = msgspec.json.decode(reply, type=tuple[str, str, bool] | None)
-            if failure is None:
-                return
-            error_name, message, is_transient = failure
+            outcome = msgspec.json.decode(reply, type=tuple[str, str, bool] | str)
+            if isinstance(outcome, str):
+                return outcome
+            error_name, message, is_transient = outcome
             error_type = DataError if error_name == DataError.__name__ else StorageError
             raise error_type(message).mark_transient(is_transient)
     raise DataError(
@@ -37,24 +37,26 @@ def run_in_child(module_name: str, request: msgspec.Struct, data_name: str) -> N
     ).mark_transient()
 
 
-def serve_request(request_type: type[_Request], handle: Callable[[_Request], None]) -> NoReturn:
+def serve_request(
+    request_type: type[_Request], handle: Callable[[_Request], str | None]
+) -> NoReturn:
     """Read one request from stdin, write its outcome to stdout, and exit."""
     line = sys.stdin.buffer.readline()
     if not line.endswith(b"\n"):  # The parent exited before it had sent the request.
         sys.exit(1)
     request = msgspec.json.decode(line, type=request_type)
     threading.Thread(target=_exit_with_parent, daemon=True).start()
-    failure = None
+    outcome: tuple[str, str, bool] | str
     try:
-        handle(request)
+        outcome = handle(request) or ""
     except (DataError, StorageError) as error:
-        failure = (type(error).__name__, str(error), is_transient_error(error))
+        outcome = (type(error).__name__, str(error), is_transient_error(error))
     except (ArithmeticError, LookupError, NotImplementedError, TypeError, ValueError) as error:
         # Unlike a lack of memory or a failed disk, these would recur at every start.
         traceback.print_exc()
         message = f"cannot read the data (internal {type(error).__name__}); export the table again"
-        failure = (DataError.__name__, message, False)
-    os.write(sys.stdout.fileno(), msgspec.json.encode(failure))
+        outcome = (DataError.__name__, message, False)
+    os.write(sys.stdout.fileno(), msgspec.json.encode(outcome))
     # Unloading Arrow takes longer than reading a small file, and nothing is left to flush.
     os._exit(0)
 

@@ -9,6 +9,7 @@ import msgspec
 
 from duotrain.errors import DataError
 
+DIRECTORY_MARKER_SUFFIX = "_$folder$"  # Hadoop names an empty object so, for a directory.
 _UUID = "[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}"
 _FORMAT_BY_LOG_NAME = {"_delta_log": "Delta Lake", ".hoodie": "Hudi"}
 # These directory names are common, so a file in the directory must confirm the format.
@@ -55,21 +56,28 @@ def check_ancestors(path: Path) -> None:
             is_partition = "=" in directory.name
 
 
-def find_log_markers(list_names: Callable[[str], list[str]]) -> Iterator[str]:
+def find_log_markers(list_paths: Callable[[str], list[str]]) -> Iterator[str]:
     """Yield the relative paths in one directory for which `check_ancestors` can refuse a table.
 
-    `list_names` returns the entries of a subdirectory, or none if it is absent.
+    `list_paths` returns the relative paths that start with a prefix, up to their next slash.
     """
-    yield from filter(list_names, (*_FORMAT_BY_LOG_NAME, *_WRITER_STATE_NAMES))
+    for name in *_FORMAT_BY_LOG_NAME, *_WRITER_STATE_NAMES:
+        if not {name, f"{name}/", name + DIRECTORY_MARKER_SUFFIX}.isdisjoint(list_paths(name)):
+            yield name
     for name, pattern in _FORMAT_BY_LOG_FILE:
-        if entries := [entry for entry in list_names(name) if re.fullmatch(pattern, entry)]:
-            yield f"{name}/{min(entries)}"
+        paths = list_paths(f"{name}/")
+        if entries := [path for path in paths if re.fullmatch(f"{name}/(?:{pattern})", path)]:
+            yield min(entries)
+
+
+def _has_entry(directory: Path, name: str) -> bool:
+    return (directory / name).exists() or (directory / (name + DIRECTORY_MARKER_SUFFIX)).exists()
 
 
 def _check_table_root(directory: Path, table_path: Path) -> None:
     """Raise DataError if `directory`, which overlaps with `table_path`, has a table's log."""
     for name, format_name in _FORMAT_BY_LOG_NAME.items():
-        if (directory / name).exists():
+        if _has_entry(directory, name):
             raise _create_format_error(table_path, format_name, directory / name)
     for (name, pattern), format_name in _FORMAT_BY_LOG_FILE.items():
         entries = (directory / name).glob("*") if (directory / name).is_dir() else ()
@@ -85,7 +93,7 @@ def _check_entry_name(entry: Path, table_path: Path) -> None:
 
 def _check_writer_state(directory: Path) -> None:
     for name in _WRITER_STATE_NAMES:
-        if (directory / name).exists():
+        if _has_entry(directory, name):
             raise DataError(
                 f"{directory}: {name} shows that the part files can be incomplete or uncommitted; "
                 "export the table with a batch job, and let the export finish"
