@@ -5,6 +5,7 @@ from collections.abc import Iterator
 import pyarrow as pa
 
 from duotrain.config.category_values import REGIONAL_DATE_PATTERN
+from duotrain.config.run_rules import RunRules
 from duotrain.data.profiling.profile import SuspectForm
 from duotrain.data.readers.category_forms import find_matches, find_rounded_cells
 
@@ -20,10 +21,19 @@ _PATTERNS: dict[SuspectForm, str] = {
     "notation": (
         rf"^ *(?:{_TRAILING_POINT_PATTERN}|[0-9]+-|'[0-9]+|[1-9][0-9]{{0,2}}(?:,[0-9]{{3}})+|[tf?.]"
         r"|NaT|(?i:[(<\[]null[)>\]])|[0-9]{3,}:[0-9:]{5}|[0-9]+ days?, [0-9:.]+|INTERVAL '.*"
-        r"""|[+-]?[0-9]+,|0[0-9]+\+|=".*"|b'.*') *$"""
+        r"""|[+-]?[0-9]+,|0[0-9]+\+|=?".*"|b'.*') *$"""
         r"|[\x{2018}\x{2019}]|\\\\"
     ),
 }
+
+
+def hashes_stored_notation(rules: RunRules) -> bool:
+    """Return whether a category keeps the quotes of `="007"`, and nine digits of an INT96 time.
+
+    Release 0.1.0 hashed them. Warm starts from its models in the next three releases did not.
+    """
+    is_in_between = rules.has_tagged_setup and not rules.checks_tables_strictly
+    return not (rules.uses_canonical_text or is_in_between)
 
 
 def find_suspect_forms(

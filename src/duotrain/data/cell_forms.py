@@ -120,7 +120,7 @@ def check_validation_forms(
     path: Path,
     file_forms: Collection[ColumnForm],
     column_forms: Collection[ColumnForm],
-    is_strict: bool = False,
+    is_strict: bool,
 ) -> None:
     """Raise DataError if the file's forms conflict with `column_forms`, those of training.
 

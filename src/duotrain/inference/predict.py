@@ -11,7 +11,7 @@ from duotrain.data.features import ValueBatch, prepare_rows
 from duotrain.data.readers.ordered_map import open_generator_pool
 from duotrain.data.readers.reader import read_values
 from duotrain.data.statistics import clear_untrained_categories
-from duotrain.errors import ConfigError
+from duotrain.errors import ConfigError, DataError
 from duotrain.inference.score_writer import write_tables
 from duotrain.inference.untrained_columns import neutralize_untrained_columns
 from duotrain.model_file import Model, read_runnable_model
@@ -48,6 +48,12 @@ def iterate_scores(
             # One slice per thread parallelizes the elementwise steps too, which BLAS does not.
             with libraries.limit(limits=1):
                 logits = np.concatenate(list(pool.map(compute_logits, slices)))
+            if (is_invalid := ~np.isfinite(logits).all(axis=1)).any():
+                raise DataError(
+                    f"{data_path}: row {batch.row_numbers[is_invalid.argmax()]}: the model's "
+                    "output is not finite, because an input is outside the domain of a PyTorch "
+                    "module; correct the row or remove it"
+                )
             yield batch, compute_scores(job.model.loss, logits)
 
 

@@ -203,7 +203,8 @@ class Silo:
             follower.outputs.get_complete_export_hash(),
             follower.index,
             split_history=follower.state.earlier_history if holds_out_rows else None,
-            held_out_count=summary.held_out_count,
+            # Only a new run needs it, and an earlier version accepts a key that counts a class.
+            held_out_count=summary.held_out_count * (options.job.setup_version == SETUP_VERSION),
             setup_version=options.job.setup_version,
             allows_gradient_sharing=options.allows_gradient_sharing,
             failed_check=self._node.checks.file.failure,

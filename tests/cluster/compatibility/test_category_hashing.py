@@ -15,6 +15,7 @@ from support.cluster_harness import Workspace, run_cli
 
 FORMAT_1_RUN = "2c5c32f/noncanonical"
 FORMAT_1_SCORES = np.array(RUNS[FORMAT_1_RUN]["scores"]["rows"])[:, 1:]
+VALIDATION_PATH = "data/validation/bank-002.parquet"
 
 
 @pytest.fixture
@@ -22,13 +23,16 @@ def warm_start(tmp_path):
     """A new run from the model of FORMAT_1_RUN, which validates on the rows of FORMAT_1_SCORES."""
     extract_archive("6bd944d/noncanonical_warm_start", tmp_path)
     (tmp_path / "data" / "validation").mkdir()
-    shutil.copy(tmp_path / "data" / "bank-002.parquet", tmp_path / "data" / "validation")
+    (tmp_path / "data" / "bank-002.parquet").rename(tmp_path / VALIDATION_PATH)
+    pq.write_table(
+        pq.read_table(tmp_path / VALIDATION_PATH)[:1], tmp_path / "data/bank-002.parquet"
+    )
     return Workspace(tmp_path / "job.toml", tmp_path / "data", tmp_path / "new-run")
 
 
 @pytest.mark.parametrize("arithmetic", ["fixed", "float64"])
 def test_warm_start_without_steps_keeps_the_scores_of_format_1(warm_start, arithmetic, tmp_path):
-    data_path, output = warm_start.data_directory / "bank-002.parquet", tmp_path / "output"
+    data_path, output = tmp_path / VALIDATION_PATH, tmp_path / "output"
     table = pq.read_table(data_path)
     labels = table["is_fraud"].to_numpy()[:, None]
     expected_loss = -np.log(np.where(labels, FORMAT_1_SCORES, 1 - FORMAT_1_SCORES)).mean()

@@ -212,6 +212,16 @@ def test_failed_download_is_classified_by_its_response(
         check_failure(f"{bucket}/rows", tmp_path, expected, is_transient)
 
 
+def test_short_response_leaves_no_copy(bucket, tmp_path):
+    def truncate_download(request):
+        return Response(b"1") if request.method == "GET" and "/rows.csv" in request.path else None
+
+    with run_s3_server(truncate_download) as client:
+        put_object(client, f"{bucket}/rows.csv", b"12")
+        check_failure(f"{bucket}/rows.csv", tmp_path, "1 read, but total bytes expected is 2", True)
+    assert not any((tmp_path / "s3").iterdir())
+
+
 @pytest.mark.parametrize("may_list_bucket", [False, True])
 def test_policy_may_allow_only_the_prefix(bucket, tmp_path, caplog, may_list_bucket):
     def enforce_policy(request):

@@ -16,14 +16,18 @@ import pyarrow.csv
 import pyarrow.parquet as pq
 import pytest
 
+from duotrain import api
 from duotrain.config.run_rules import RunRules
+from duotrain.data.categories import hash_text
 from duotrain.data.readers import reader
 from duotrain.data.readers.reader import read_values
 from duotrain.data.sources.files import find_silo_files
 from duotrain.data.statistics import compute_statistics
 from duotrain.errors import DataError
 from duotrain.inference.score_writer import write_tables
+from duotrain.nn.float_model import FloatModel
 from duotrain.training.silo_rows.silo_data import SiloData
+from support.cluster_harness import create_workspace
 from support.data_fixtures import create_job
 
 pytestmark = pytest.mark.usefixtures("compare_with_s3")
@@ -377,3 +381,50 @@ def test_cache_keeps_only_the_current_path_of_a_table(tmp_path, monkeypatch):
         silo.open_tables(compute_statistics(create_job(), silo.scan_files().moments))
     names = sorted(path.name[16:] for path in (tmp_path / ".cache/training").iterdir())
     assert names == [".rows", ".rows.lock", ".scan", ".scan.lock"]
+
+
+def read_ids(path):
+    batches = read_values(create_job(), path, has_labels=False, raw_names=["c"])
+    return pa.concat_tables(pa.table({"c": batch.raw_columns[0]}) for batch in batches)["c"]
+
+
+def test_id_keeps_its_quotes_and_nanoseconds(tmp_path, monkeypatch):
+    monkeypatch.setattr(reader, "_MAX_BATCH_ROW_COUNT", 2)
+    texts = ["A1", ' "A1"', '="A1"']
+    assert read_ids(write_table(tmp_path / "bank.csv", c=texts)).to_pylist() == texts
+    for unit, last_count in ("ns", 1709251200123456789), ("us", 253402214400 * 10**6):
+        times = pa.array([0, None, 1000, -1000, last_count], pa.timestamp(unit))
+        table, path = TABLE[:5].append_column("c", times), tmp_path / "bank.parquet"
+        pq.write_table(table, path, row_group_size=3, use_deprecated_int96_timestamps=True)
+        assert read_ids(path).combine_chunks() == times
+
+
+def test_scoring_refuses_an_empty_row_with_too_few_cells(tmp_path):
+    (path := tmp_path / "bank.csv").write_text("x,c,y\n1,2,0\n,\n \n4,5,1\n")
+    assert scan_table(path).scan_files().row_count == 2
+    with pytest.raises(DataError, match=r"row 3.*the row has 2 cells"):
+        read_ids(path)
+
+
+@pytest.mark.parametrize("setup_version", [1, 7])
+def test_model_of_the_first_release_hashes_the_stored_notation(tmp_path, setup_version, caplog):
+    (csv_path := tmp_path / "bank.csv").write_text('x,c\n1,="5411"\n2, "bet"\n')
+    table = TABLE[:1].append_column("c", pa.array([0], pa.timestamp("ns")))
+    pq.write_table(table, path := tmp_path / "bank.parquet", use_deprecated_int96_timestamps=True)
+    job = create_job(data=HASHED_DATA).replace_rules(RunRules(setup_version, 1))
+    batches = (next(read_values(job, each, has_labels=False)) for each in (csv_path, path))
+    texts = '="5411"', '"bet"', "1970-01-01 00:00:00.000000000"
+    assert [index for batch in batches for index in batch.values[1]] == [
+        hash_text(text) % 4000 for text in texts
+    ]
+    assert "write it as the training files did" in caplog.text
+
+
+def test_score_that_is_not_finite_is_refused(tmp_path, monkeypatch):
+    workspace = create_workspace(tmp_path, [50], {"training": {"steps": 1}})
+    api.train_reference(workspace.job_path, workspace.data_directory, tmp_path / "model")
+    logits = np.where(np.arange(50) == 6, np.nan, 0)[:, None]
+    monkeypatch.setattr(FloatModel, "compute_logits", lambda *_: logits)
+    paths = tmp_path / "model", workspace.data_directory / "bank-000.parquet"
+    with pytest.raises(DataError, match="row 7: the model's output is not finite"):
+        api.predict_file(*paths, tmp_path / "scores.csv")

@@ -77,7 +77,14 @@ class RemoteTable:
             key = _get_key(item.location)
             response = self._client.get_object(Bucket=self._bucket, Key=key, IfMatch=item.etag)
             with contextlib.closing(response["Body"]) as body:
-                yield from body.iter_chunks(_READ_BYTES)
+                size_bytes = 0
+                for chunk in body.iter_chunks(_READ_BYTES):
+                    size_bytes += len(chunk)
+                    yield chunk
+            # Without Content-Length, a closed connection looks like the end of the object.
+            if size_bytes != item.size_bytes:
+                sizes = {"actual_bytes": size_bytes, "expected_bytes": item.size_bytes}
+                raise exceptions.IncompleteReadError(**sizes)
 
     def create_change_error(self) -> DataError:
         return DataError(

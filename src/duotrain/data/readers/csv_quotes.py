@@ -86,9 +86,14 @@ def check_listed_null_texts(
             )
 
 
-def find_rows_with_literal_quotes(path: Path, header: Header, index: int) -> list[int]:
-    """Return the rows whose quoted cell in column `index` starts with spaces and a quote."""
-    pattern = r'"\s+""'
+def find_rows_with_literal_quotes(
+    path: Path, header: Header, index: int, keeps_formulas: bool
+) -> list[int]:
+    """Return the rows whose quoted cell in column `index` starts with spaces and a quote.
+
+    With `keeps_formulas`, also those in which it starts with `="`.
+    """
+    pattern = r'"(?:\s+|\s*=)""' if keeps_formulas else r'"\s+""'
     cells = _iterate_raw_cells(path, header, index) if _search_file(path, header, pattern) else ()
     return [row_number for row_number, cell in cells if re.match(pattern, cell)]
 

@@ -54,6 +54,7 @@ def read_csv_cells(
     *,
     keeps_null_rows: bool,
     extra_names: Sequence[str] = (),
+    verbatim_names: Collection[str] = (),
     quote_aware_columns: Mapping[str, CategoricalSpec] | None = None,
 ) -> Iterator[CellBatch]:
     """Yield the rows below the header. Row numbers are those a spreadsheet shows.
@@ -61,6 +62,7 @@ def read_csv_cells(
     The columns are those of `find_columns`.
     Blank lines are skipped, and so are rows of empty cells unless `keeps_null_rows` is set.
     In `quote_aware_columns`, it matters whether a cell was quoted, which Arrow does not report.
+    The columns `verbatim_names` keep the quotes that Arrow keeps.
     """
     with open_text(path, signature) as file:
         sample = file.read(_SAMPLE_CHARACTERS)
@@ -80,18 +82,22 @@ def read_csv_cells(
         check_listed_null_texts(
             path, header, column_index, {str(each) for each in spec.values or ()}
         )
+    quote_aware_indexes = {*specs, *indexes[len(names) :]}
+    verbatim_indexes = {indexes[names.index(name)] for name in verbatim_names}
     find_literal_rows = cache(partial(find_rows_with_literal_quotes, path, header))
 
     def unquote_column(cells: pa.ChunkedArray, index: int, row_numbers: Words) -> pa.ChunkedArray:
-        unquoted = _remove_quotes(cells)
-        if index not in specs or unquoted is cells:
+        unquoted = cells if index in verbatim_indexes else _remove_quotes(cells)
+        if index not in quote_aware_indexes or unquoted is cells:
             return unquoted
-        return pc.if_else(np.isin(row_numbers, find_literal_rows(index)), cells, unquoted)
+        literal_rows = find_literal_rows(index, index not in specs)
+        return pc.if_else(np.isin(row_numbers, literal_rows), cells, unquoted)
 
     # Arrow returns the same nulls for a blank line as for a row of empty cells.
     rows = enumerate(iterate_rows(path, header), header.row_number + 1)
     exact_rows = iterate_exact_rows(path, header)
-    for parsed in RowParser(path, header, number_names).read_tables(batch_row_count):
+    parser = RowParser(path, header, number_names, keeps_null_rows)
+    for parsed in parser.read_tables(batch_row_count):
         table, row_numbers, marked_indexes = parsed
         is_skipped = _find_empty_rows(table)
         if keeps_null_rows:

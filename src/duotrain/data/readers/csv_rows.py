@@ -158,7 +158,15 @@ class _DecodingErrorFilter:
 class RowParser:
     """Parses every cell as bytes, so that Arrow infers no type and keeps leading zeros."""
 
-    def __init__(self, path: Path, header: Header, number_indexes: Collection[int]) -> None:
+    def __init__(
+        self,
+        path: Path,
+        header: Header,
+        number_indexes: Collection[int],
+        keeps_null_rows: bool = False,
+    ) -> None:
+        """With `keeps_null_rows`, a row of too few or too many empty cells is an error too."""
+        self._keeps_null_rows = keeps_null_rows
         self._path = path
         self._header = header
         self._number_indexes = number_indexes
@@ -292,7 +300,8 @@ class RowParser:
 
     def _handle_invalid_row(self, row: arrow_csv.InvalidRow) -> str:
         row_number = row.number - self._header.line_count + self._header.row_number
-        if not row.text.replace(self._header.delimiter, "").strip().strip("\x1a"):
+        is_kept = self._keeps_null_rows and self._header.delimiter in row.text
+        if not (is_kept or row.text.replace(self._header.delimiter, "").strip().strip("\x1a")):
             self._skipped_numbers.append(row_number)
             return "skip"
         name = self._header.names[min(row.actual_columns, row.expected_columns - 1)]

@@ -8,6 +8,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
+from duotrain.compatibility.category_forms import hashes_stored_notation
 from duotrain.config.run_rules import RunRules
 from duotrain.data.readers.cells import CellBatch, find_columns, fold_name
 from duotrain.data.readers.extension_types import StoredTypes
@@ -38,13 +39,15 @@ def read_parquet_cells(
     signature: TableSignature | None,
     *,
     extra_names: Sequence[str],
+    has_exact_extras: bool,
     number_names: Collection[str],
     rules: RunRules,
     is_strict: bool,
 ) -> Iterator[CellBatch]:
     """Yield batches whose row numbers start at 1 and continue from one part file to the next.
 
-    The columns are those of `find_columns`. `StoredTypes` describes the other options.
+    The columns are those of `find_columns`. With `has_exact_extras`, the INT96 timestamps of
+    `extra_names` keep their nanoseconds. `StoredTypes` describes the other options.
     """
     check_ancestors(path)
     next_number = 1
@@ -56,7 +59,7 @@ def read_parquet_cells(
         try:
             with (
                 open_data_file(part_path, signature, part_index) as source,
-                _open_parquet_file(source) as file,
+                _open_parquet_file(source, "ns" if hashes_stored_notation(rules) else "us") as file,
             ):
                 check_single_file(part_path, source, file.metadata)
                 header = file.schema_arrow.names
@@ -65,9 +68,18 @@ def read_parquet_cells(
                 found_names = [header[index] for index in indexes]
                 found_numbers = {found_names[names.index(name)] for name in number_names}
                 stored_types = StoredTypes(part_path, file, found_numbers, rules, is_strict)
+                int96_names = {each.path for each in file.schema if each.physical_type == "INT96"}
+                exact_times = {
+                    index: times
+                    for index, name in enumerate(found_names)
+                    if has_exact_extras and index >= len(names) and name in int96_names
+                    if (times := _iterate_exact_times(source, name, batch_row_count))
+                }
                 for columns in _read_columns(
                     part_path, file, partition, found_names, batch_row_count, stored_types, rules
                 ):
+                    for index, times in exact_times.items():
+                        columns[index] = next(times)
                     row_count = len(columns[0])
                     row_numbers = np.arange(next_number, next_number + row_count)
                     yield CellBatch(columns, row_numbers, ".", part_index, header, indexes)
@@ -76,15 +88,37 @@ def read_parquet_cells(
             raise create_read_error(part_path, error) from error
 
 
-def _open_parquet_file(source: pa.NativeFile) -> pq.ParquetFile:
+def _open_parquet_file(source: pa.NativeFile, int96_unit: str) -> pq.ParquetFile:
     return pq.ParquetFile(
         source,
         buffer_size=_COLUMN_BUFFER_BYTES,
         pre_buffer=False,
         page_checksum_verification=True,
-        # In nanoseconds, Spark's timestamps overflow after the year 2262.
-        coerce_int96_timestamp_unit="us",
+        coerce_int96_timestamp_unit=int96_unit,
     )
+
+
+def _iterate_exact_times(
+    source: pa.NativeFile, name: str, batch_row_count: int
+) -> Iterator[pa.Array] | None:
+    """Return an INT96 column's batches in nanoseconds, if microseconds would lose digits.
+
+    In nanoseconds, Spark's timestamps overflow after the year 2262.
+    """
+
+    def iterate_times(unit: str) -> Iterator[pa.Array]:
+        batches = _open_parquet_file(source, unit).iter_batches(batch_row_count, columns=[name])
+        return (batch.column(0) for batch in batches)
+
+    has_overflow = has_nanoseconds = False
+    for arrays in zip(iterate_times("ns"), iterate_times("us"), strict=True):
+        exact, coarse = (array.cast(pa.int64()).fill_null(0).to_numpy() for array in arrays)
+        is_valid = exact // 1000 == coarse
+        has_overflow |= not is_valid.all()
+        has_nanoseconds |= bool((exact[is_valid] % 1000).any())
+    if has_overflow and has_nanoseconds:
+        raise pa.ArrowInvalid(f"column {name!r} has nanoseconds and years beyond 1678 to 2262")
+    return iterate_times("ns") if has_nanoseconds else None
 
 
 def _parse_partition(relative_path: Path) -> dict[str, pa.Scalar]:

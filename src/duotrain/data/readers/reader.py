@@ -11,6 +11,7 @@ import numpy as np
 import pyarrow as pa
 
 from duotrain.compatibility.categories import LegacyDecoder, LegacyEncoder
+from duotrain.compatibility.category_forms import hashes_stored_notation
 from duotrain.config.job import Job
 from duotrain.data.cell_forms import ColumnForm, find_conflicts
 from duotrain.data.features import (
@@ -281,6 +282,7 @@ def _read_cells(
                 batch_row_count,
                 signature,
                 extra_names=read_names[len(names) :],
+                has_exact_extras=not has_labels,
                 number_names=number_names if is_strict else job.data.numeric,
                 rules=rules,
                 is_strict=is_strict,
@@ -294,6 +296,7 @@ def _read_cells(
                 signature,
                 keeps_null_rows=not has_labels,  # A row of nulls is a valid row to score.
                 extra_names=read_names[len(names) :],
+                verbatim_names=job.data.categorical if hashes_stored_notation(rules) else (),
                 quote_aware_columns=job.data.categorical if rules.normalizes_cell_forms else None,
             )
         else:

@@ -138,7 +138,8 @@ class SiloData:
             logging.getLogger(__name__).warning("%s has no incumbent metrics: %s", silo_name, error)
 
     def open_tables(self, statistics: Statistics) -> None:
-        check_validation_forms(self._files[-1][1], self._validation_forms, statistics.column_forms)
+        forms, rules = (self._validation_forms, statistics.column_forms), self._job.get_rules()
+        check_validation_forms(self._files[-1][1], *forms, rules.checks_tables_strictly)
         tables = [
             open_table(job, path, statistics, cache, isolate=self._isolate)
             for job, path, cache in self._files
