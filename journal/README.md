@@ -61,6 +61,8 @@ time, and [docs/](../docs) describes the product. [bugs/](bugs) has one entry pe
 - [A model keeps the forms of its columns' cells](cell-forms.md)
 - [Column profiles](column-profiles.md)
 - [Warnings about stale part files and several missing-value codes](repeated-rows-and-codes.md)
+- [Refusing doubtful tables by comparing whole columns](strict-tables.md)
+- [The copy of a table in S3](s3-copies.md)
 - [Tables in S3](object-storage.md)
 - [Held-out rows across warm starts](warm-start-split.md): replaced for new runs by the next entry
 - [The holdout follows a hash of each row's key](hashed-holdout.md)

@@ -21,6 +21,7 @@ from duotrain.data.profiling.row_samples import RowSampler, hash_rows
 from duotrain.data.readers.cells import CellBatch
 from duotrain.data.readers.reader import TableReader
 from duotrain.data.sources.copies import check_copied_parts
+from duotrain.data.sources.files import list_table_files
 from duotrain.data.sources.silo_names import find_holdout_entry
 from duotrain.data.statistics import encode_moments
 from duotrain.ring.types import Floats, Words
@@ -56,7 +57,7 @@ class TableScanner:
         self._selector = HoldoutSelector(job.data, class_count) if has_holdout else None
         self._key_census = NotationCensus()
         if job.get_rules().checks_tables_strictly:
-            check_copied_parts(path)
+            check_copied_parts(path, list_table_files(path))
         self.reader = TableReader(job, path, thread_count, reads_split_key=has_holdout)
         self._profiler, self._inputs = TableProfiler(job), InputSummary()
         self._sampler, self._repeated_rows = RowSampler(), RepeatedRowFinder()

@@ -39,6 +39,7 @@ from duotrain.data.sources.files import (
     get_file_signature,
     is_csv_file,
     is_parquet_table,
+    list_table_files,
 )
 from duotrain.errors import DataError
 from duotrain.ring.types import Floats
@@ -58,7 +59,7 @@ def read_values(
 ) -> Iterator[ValueBatch]:
     """Yield non-empty batches of one version of the table. `TableReader` describes the options."""
     signature = get_file_signature(path)
-    check_copied_parts(path)
+    check_copied_parts(path, list_table_files(path))
     reader = TableReader(
         job,
         path,

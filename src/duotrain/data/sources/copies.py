@@ -2,10 +2,10 @@
 
 import filecmp
 import os
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import suppress
 from pathlib import Path
 
-from duotrain.data.sources.files import create_read_error, is_csv_file, list_table_files
 from duotrain.data.sources.silo_names import COPY_STEM
 from duotrain.errors import DataError
 
@@ -14,9 +14,8 @@ MIN_COPIED_ROW_COUNT, _MIN_CSV_BYTES = 20, 100
 _SAMPLE_BYTES = 2**12
 
 
-def check_copied_parts(table_path: Path) -> None:
+def check_copied_parts(table_path: Path, parts: Sequence[Path]) -> None:
     """Raise DataError if a directory or a part file of the table is a copy of another."""
-    parts = list_table_files(table_path)
     directories = {parent for part in parts for parent in part.relative_to(table_path).parents}
     for directory in sorted(directories):
         match = COPY_STEM.fullmatch(directory.name)
@@ -30,17 +29,18 @@ def check_copied_parts(table_path: Path) -> None:
             raise _create_copy_error(original, copy)
 
 
-def check_copied_tables(tables: Iterable[tuple[str, Path]]) -> None:
-    """Raise DataError if two silos have a file with the same bytes. Each table has a silo's name.
+def check_copied_tables(tables: Iterable[tuple[str, Path, list[Path]]]) -> None:
+    """Raise DataError if two silos have a file with the same bytes.
 
-    A silo compares its own training and validation rows, whatever their formats.
+    Each table has its silo's name, its path and its files. A silo compares its own training and
+    validation rows, whatever their formats.
     """
-    table_by_file = {file: table for table in tables for file in list_table_files(table[1])}
+    table_by_file = {file: (name, path) for name, path, files in tables for file in files}
     for original, copy in _iterate_equal_files(table_by_file):
         (name, _), (other_name, path) = table_by_file[original], table_by_file[copy]
         if name == other_name:
             continue
-        if is_csv_file(copy):
+        if not _read_ends(copy).startswith(b"PAR1"):
             is_large = copy.stat().st_size >= _MIN_CSV_BYTES
         else:
             row_count, column_count = _read_shape(copy)
@@ -59,8 +59,7 @@ def _create_copy_error(original: Path, copy: Path) -> DataError:
 def _iterate_equal_files(files: Iterable[Path]) -> Iterator[tuple[Path, Path]]:
     """Read only files of equal size, and those in full only if both their ends are equal."""
     files_by_size: dict[int, list[Path]] = {}
-    file = Path()
-    try:
+    with suppress(OSError):  # The file's reader reports it.
         for file in files:
             files_by_size.setdefault(file.stat().st_size, []).append(file)
         for group in filter(lambda group: len(group) > 1, files_by_size.values()):
@@ -72,8 +71,6 @@ def _iterate_equal_files(files: Iterable[Path]) -> Iterator[tuple[Path, Path]]:
                     yield original, file
                 else:
                     originals.append(file)
-    except OSError as error:
-        raise create_read_error(file, error) from error
 
 
 def _read_ends(path: Path) -> bytes:

@@ -10,6 +10,7 @@ import zlib
 from collections.abc import Iterator
 from pathlib import Path
 
+from duotrain.data.sources.copies import check_copied_tables
 from duotrain.data.sources.silo_names import COPY_STEM, check_part_names, check_silo_names
 from duotrain.data.sources.table_logs import check_ancestors, check_entries
 from duotrain.errors import DataError
@@ -86,9 +87,8 @@ def find_silo_files(data_directory: Path, *, is_new_run: bool = True) -> dict[st
                 "give it the name of its silo's training file, or remove it"
             )
     if is_new_run:
-        from duotrain.data.sources.copies import check_copied_tables
-
-        check_copied_tables([*tables.items(), *validation_tables.items()])
+        items = *tables.items(), *validation_tables.items()
+        check_copied_tables((name, path, list_table_files(path)) for name, path in items)
     return tables
 
 

@@ -1,0 +1,48 @@
+# Refusing doubtful tables by comparing whole columns
+
+**Problem.** Independent tests of 0c1e8b0 found about twenty inputs that gave a wrong model or score without a message. Most had one cause:
+a cell was classified alone, by a list of notations, and whatever the list lacked was text. Others were warnings about data that was certainly wrong.
+
+**Compatibility.** A new category version would have changed hashes, ONNX graphs and warm starts. Every fix here only turns a value into a refusal, or a refusal
+into a value, so the category version stays 4. The refusals belong to setup version 7, so a stored run reads its files as before. `predict` applies them to every model,
+because a wrong score is wrong under any version.
+
+## A key that follows the label
+
+| Option | Result |
+|---|---|
+| Refuse the weight column in the job file | Misses a chargeback flag, and makes a stored model with such a job unreadable. The scan refuses that name instead |
+| Require many distinct keys | Refuses a key of 12 months, and accepts a chargeback ID that is null in every other row |
+| A chi-squared test of the label against the side | Fraud clusters on cards, so ordinary card keys fail it |
+| An odds ratio | 99.99% against 99.8% legitimate rows is a ratio of 20 |
+| **Refuse a group that one class dominates** | Chosen |
+
+The groups are the held-out rows, the other rows, the rows with a key, and those without one if they are most of a class. A class dominates if it is half of the group,
+three times its share outside, and beyond chance at 1e-6. Then the group's size estimates that class's count. The other options were rejected by reasoning, and not built.
+
+The first version still leaked. A silo whose table is refused tries earlier setup versions, in case its run is an old one, and that hello had the count.
+
+## Dates
+
+| Option | Result |
+|---|---|
+| Add notations to `REGIONAL_DATE_PATTERN` | The list had the month names of nine languages, and still missed Chinese. A wider pattern per cell refuses a version like `1.3.24` |
+| Compare the banks' forms in the setup sum | The sum hides all forms of a column with any text, so that it does not depend on the cut into banks |
+| **At scoring, compare with the trained column** | A column of only dates or only durations refuses every other form. It needs no notation |
+| **In training, count each column's date-like texts** | Three numbers that form a date, or a day and a year around any word. Refused at 90% of the texts with digits, and 10% of all texts |
+
+The census reads 256 distinct cells of each batch, so it does not depend on the row order or on one placeholder. It also finds card numbers that a spreadsheet cut to 15 digits.
+
+For two-digit years, refusing every `%y` would have broken Oracle's default export of recent dates. A future year is refused instead, and `min_years` gives the century.
+The clock decides only whether a cell is refused, never its value.
+
+## Copies
+
+Equal bytes prove a copy, except in tiny files: Spark writes equal empty parts. So the limit is 20 rows. The existing estimates of repeated rows find a copy in another format or order, and refuse
+at 90%. A smaller overlap stays a warning, because recurring payments have equal inputs.
+
+## What was not fixed
+
+Two banks can have the codes `007` and `7`, or `F` and `N`, which become one category. No bank sees both, and the same rules are what joins one value in two databases' notations.
+Only a required `type` on every hashed column would decide it, which breaks every existing job, and `type = "text"` still folds `NA` and letter case. Such a merge costs what a hash collision costs.
+Likewise, nothing in `1709251200000` shows that training had seconds.
