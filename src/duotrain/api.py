@@ -12,6 +12,7 @@ from pathlib import Path
 from typing import Any, Literal
 
 import numpy as np
+from msgspec.structs import replace
 
 from duotrain.agent.client import amend_run as amend_run
 from duotrain.agent.client import approve_runs as approve_runs
@@ -136,10 +137,13 @@ def train_reference(
 
     _check_output_directory(Path(output_directory))
     job = _load_run_job(job_path, replay_directory, steps)
-    data_path, plans = Path(data_directory), None
+    data_path, plans, kinds = Path(data_directory), None, []
     if replay_directory is not None:
         plans = _read_run_plans(Path(replay_directory), job, data_path, steps)
         steps = len(plans)
+        kinds = read_kinds(Path(replay_directory), steps) if job.validation.release_best else []
+    if job.training.trial:  # A trial withholds the model from the banks, and not from this caller.
+        job = replace(job, training=replace(job.training, trial=False))
     run_type = {"fixed": CentralRun, "float64": FloatRun}.get(arithmetic)
     if run_type is None:
         raise ConfigError(f"arithmetic is {arithmetic!r}; use 'fixed' or 'float64'")
@@ -153,6 +157,7 @@ def train_reference(
         run_type,
         on_start,
         on_warnings,
+        last_kinds=kinds,
     )
 
 

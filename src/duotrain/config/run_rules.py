@@ -172,3 +172,23 @@ class RunRules(msgspec.Struct, frozen=True):
     def compares_class_counts(self) -> bool:
         """Whether the setup of a private job compares each class's row count with its minimum."""
         return self.setup_version >= 7
+
+    @property
+    def skips_unused_parameters(self) -> bool:
+        """Whether weight decay spares a parameter to which a module passes no gradient."""
+        return self.setup_version >= 7
+
+    @property
+    def matches_added_values(self) -> bool:
+        """Whether an added listed value starts as the category that the earlier model gave it."""
+        return self.setup_version >= 7
+
+    @property
+    def has_unordered_fingerprint(self) -> bool:
+        """Whether the setup also releases a hash of all rows that ignores their order."""
+        return self.setup_version >= 7
+
+    @property
+    def keeps_frozen_columns_untrained(self) -> bool:
+        """Whether a column whose first weights are frozen stays in `untrained_columns`."""
+        return self.setup_version >= 7

@@ -1,15 +1,18 @@
 """Carries a model's tensors over to a job whose listed columns have gained values.
 
-The earlier model treated an added value as unlisted. So the value starts with a copy of that
-category's weights, and no row's score changes.
+An added value starts with a copy of the category that the earlier model gave it, which is usually
+the unlisted one. So no row's score changes.
 """
 
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 
 import numpy as np
-from msgspec.structs import asdict
+from msgspec.structs import asdict, replace
 
+from duotrain.compatibility.categories import LegacyEncoder
+from duotrain.config.category_values import DIGIT_BY_BOOLEAN_CATEGORY, CategoryError
 from duotrain.config.job import CategoricalSpec, DropoutSpec, GeluSpec, Job, LinearSpec, ReluSpec
+from duotrain.data.categories import CategoryEncoder
 from duotrain.errors import ConfigError
 from duotrain.nn.inputs import InputEncoder, get_embedding_name
 from duotrain.nn.parameters import ParameterLayout
@@ -22,9 +25,7 @@ def extend_tensors(earlier: Job, job: Job, tensors: Mapping[str, Floats]) -> dic
     encoder = InputEncoder(earlier.data, ParameterLayout())
     input_indexes = list(range(encoder.width))
     for name, positions, table in reversed(encoder.columns):
-        sources = _match_categories(
-            name, earlier.data.categorical[name], job.data.categorical[name]
-        )
+        sources = _match_categories(name, earlier, job)
         if sources is None:
             continue
         if table is None:
@@ -51,18 +52,56 @@ def list_source_indexes(
     )
 
 
-def _match_categories(
-    name: str, earlier: CategoricalSpec, spec: CategoricalSpec
-) -> list[int] | None:
+def find_category_refusal(earlier: Job, job: Job) -> str | None:
+    """Return a refusal if the added values also move other cells to a category of other weights.
+
+    A list decides whether "t" is its "1", and whether a backslash begins an escape.
+    """
+    for name, spec in earlier.data.categorical.items():
+        if (sources := _match_categories(name, earlier, job)) is None:
+            continue
+        encode_old, encode_new = (_create_encoder(name, each) for each in (earlier, job))
+        for text in *DIGIT_BY_BOOLEAN_CATEGORY, *(rf"{value}\n" for value in spec.values or ()):
+            old_index, new_index = encode_old(text), encode_new(text)
+            if old_index is not None and new_index is not None and sources[new_index] != old_index:
+                return (
+                    f"model.warm_start: with the added values of data.categorical.{name}, a cell "
+                    f'{text!r} would get another score; set type = "integer" if every cell is '
+                    "a number, or keep the earlier values"
+                )
+    return None
+
+
+def _create_encoder(name: str, job: Job) -> Callable[[str], int | None]:
+    """The function returns None for a text that the column refuses."""
+    spec, rules = job.data.categorical[name], job.get_rules()
+    encoder = CategoryEncoder(spec) if rules.folds_categories else LegacyEncoder(spec, rules)
+
+    def encode_text(text: str) -> int | None:
+        try:
+            return encoder.encode_cells([text])[0]
+        except CategoryError:
+            return None
+
+    return encode_text
+
+
+def _match_categories(name: str, earlier_job: Job, job: Job) -> list[int] | None:
     """Return each category's earlier index, or None if the column is unchanged."""
+    earlier, spec = earlier_job.data.categorical[name], job.data.categorical[name]
     if spec == earlier:
         return None
     prefix = f"model.warm_start: the file was trained with a different data.categorical.{name}"
+    if spec.type == "integer" and not earlier.type:  # This type only refuses further cells.
+        spec = replace(spec, type=earlier.type)
     if not (spec.values and earlier.values) or _get_other_keys(earlier) != _get_other_keys(spec):
         raise ConfigError(f"{prefix}; declare it as before, since only values may be added")
     indexes = {str(value): index for index, value in enumerate(earlier.values)}
     unlisted_index = len(earlier.values)
-    sources = [indexes.pop(str(value), unlisted_index) for value in spec.values]
+    encode_text, sources = _create_encoder(name, earlier_job), []
+    for text in map(str, spec.values):
+        index = encode_text(text) if job.get_rules().matches_added_values else None
+        sources.append(indexes.pop(text, unlisted_index if index is None else index))
     if indexes:
         raise ConfigError(f"{prefix}; keep {next(iter(indexes))!r} among its values")
     return [*sources, unlisted_index]

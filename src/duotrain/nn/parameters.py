@@ -37,6 +37,8 @@ class ParameterLayout:
     def __init__(self) -> None:
         self.parameters: list[Parameter] = []
         self.size = 0
+        self.unused_indexes: list[slice] = []
+        """Of the parameters to which a PyTorch module passes no gradient."""
 
     def add_parameter(
         self,

@@ -50,8 +50,9 @@ class FloatRun(CentralRun):
         weights = (
             layout.from_tensors(tensors) if tensors else layout.create_initial_weights(job.seed)
         )
-        self._optimizer = SiloOptimizer(job, gradient_fraction_bits=0)
         self._frozen_size = self.model.silo.layout.size - self.model.trained_silo_size
+        unused_indexes = [] if self._frozen_size else layout.unused_indexes
+        self._optimizer = SiloOptimizer(job, 0, unused_indexes=unused_indexes)
         self._frozen_weights, trained_weights = np.split(weights, [self._frozen_size])
         self._state = self._optimizer.create_state(trained_weights)
         self._best_weights = weights

@@ -100,7 +100,9 @@ class SplitModel:
         self.worker_count = worker_count
         self.job = job
         self.silo = create_silo_model(job)
-        self.silo_optimizer = SiloOptimizer(job, self.silo.gradient_fraction_bits)
+        self.silo_optimizer = SiloOptimizer(
+            job, self.silo.gradient_fraction_bits, unused_indexes=self.silo.layout.unused_indexes
+        )
         self.sparse_optimizer = SiloOptimizer(job, self.silo.gradient_fraction_bits, is_sparse=True)
         is_frozen = job.model.freeze_silo or job.training.is_evaluation
         self.trained_silo_size = 0 if is_frozen else self.silo.layout.size

@@ -66,7 +66,10 @@ class StateScales(msgspec.Struct, frozen=True):
         With equal batch sizes, the resolutions differ by a power of two.
         """
         shift = get_bit_count(self.resolution) - get_bit_count(earlier.resolution)
-        return None if shift == 0 and self.gradient_bound >= earlier.gradient_bound else shift
+        # Another input width changes the last bits of a bound. Wide slots cannot be converted.
+        is_equal = self.is_wide and math.isclose(self.gradient_bound, earlier.gradient_bound)
+        is_covered = is_equal or self.gradient_bound >= earlier.gradient_bound
+        return None if shift == 0 and is_covered else shift
 
 
 @dataclass(frozen=True)

@@ -1,5 +1,7 @@
 """The update of the silo weights in float64, with the same bits on every platform."""
 
+from collections.abc import Sequence
+
 import numpy as np
 
 from duotrain.config.job import Job
@@ -16,9 +18,19 @@ FLUSH_THRESHOLD = 1e-100
 
 
 class SiloOptimizer:
-    """The state's rows are the weights, then `velocity`, `squares` and `divisor` if needed."""
+    """The state's rows are the weights, then `velocity`, `squares` and `divisor` if needed.
 
-    def __init__(self, job: Job, gradient_fraction_bits: int, is_sparse: bool = False) -> None:
+    As in PyTorch, a parameter in `unused_indexes` keeps its state in a step without a gradient.
+    """
+
+    def __init__(
+        self,
+        job: Job,
+        gradient_fraction_bits: int,
+        is_sparse: bool = False,
+        unused_indexes: Sequence[slice] = (),
+    ) -> None:
+        self._unused_indexes = unused_indexes if job.get_rules().skips_unused_parameters else ()
         self._rule = rule = (SparseUpdateRule if is_sparse else UpdateRule)(job.training)
         self._gradient_unit = 2.0**-gradient_fraction_bits / job.training.batch_size
         self._factor_bits = get_clip_factor_bits(job.training.max_grad_norm or 1)
@@ -53,15 +65,23 @@ class SiloOptimizer:
             is_new = root.step == step - 1
             square_decay = float(root.square_decay) if is_new else 1.0
             normalization = rule.eps, 1 / root.square_count if is_new else 0.0, root.clip_value
+        next_state = state if next_state is None else next_state
+        kept_states = [
+            (indexes, state[:, indexes].copy())
+            for indexes in self._unused_indexes
+            if not gradient_sum[indexes].any()
+        ]
         largest_weight = update_weights(
             state,
             gradient_sum,
             (unit, rule.gradient_decay, rule.momentum, square_decay),
             rule.compute_rates(step),
             0.0 if step % FLUSH_INTERVAL else FLUSH_THRESHOLD,
-            state if next_state is None else next_state,
+            next_state,
             weights,
             2.0**WEIGHT_FRACTION_BITS,
             normalization,
         )
-        return weights is not None and largest_weight <= SAFE_WEIGHT_MAGNITUDE
+        for indexes, kept_state in kept_states:
+            next_state[:, indexes] = kept_state
+        return weights is not None and not kept_states and largest_weight <= SAFE_WEIGHT_MAGNITUDE

@@ -114,6 +114,20 @@ class ModuleFunction:
     def compute_projections(self, weights: Floats, in_features: int) -> list[int | None]:
         return compute_projections(self, weights, in_features, lambda: self.has_gradient)
 
+    def find_gradient_paths(
+        self, weights: Floats, inputs: Floats
+    ) -> tuple[bool, set[torch.Tensor]]:
+        """Return whether a backward pass reaches the inputs, and the parameters that it reaches."""
+        with apply_torch_settings(self.default_dtype):
+            leaves = [torch.tensor(inputs, requires_grad=True), *self.parameters]
+            self.load_weights(weights, is_training=True)
+            total = self.module(leaves[0].clone()).sum()
+            if not total.requires_grad:
+                return False, set()
+            gradients = torch.autograd.grad(total, leaves, allow_unused=True)
+        reached = {leaf for leaf, each in zip(leaves, gradients, strict=True) if each is not None}
+        return leaves[0] in reached, reached - {leaves[0]}
+
     def computes_in_dtype(
         self, weights: Floats, inputs: Floats, is_training: bool, dtype: torch.dtype
     ) -> bool:

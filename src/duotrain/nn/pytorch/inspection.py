@@ -43,13 +43,15 @@ class ModuleDescription(NamedTuple):
     tied_names: dict[str, str]
     """Maps each further name of a shared parameter to its name in `parameter_shapes`."""
     torch_version: tuple[int, ...]
-    code_digest: bytes
-    """Of the factory's source files, the module's Python state and the environment variables."""
+    unused_names: tuple[str, ...]
+    """The parameters whose gradient is None in training mode, as under `torch.no_grad()`."""
+    has_input_gradient: bool
 
 
 _descriptions: dict[object, Any] = {}
-"""Also holds the pickled factories. It expires with each API call."""
+"""Also holds the pickled factories."""
 _captures: dict[object, Any] = {}
+"""Both expire with each API call, because no digest covers everything that a factory can read."""
 _cache_lock = threading.Lock()
 
 
@@ -124,6 +126,7 @@ def expire_descriptions() -> None:
     """Call this where the code behind a factory's name may have changed."""
     with _cache_lock:
         _descriptions.clear()
+        _captures.clear()
 
 
 def describe_module(source: ModuleSource) -> ModuleDescription:
@@ -143,7 +146,7 @@ def capture_module(source: ModuleSource) -> bytes:
         )
     function_name = "duotrain.nn.pytorch.capture:capture_module"
     capture = partial(call_in_child, function_name, source, while_waiting=_import_pytorch)
-    return bytes(_get_cached(_captures, (source, description.code_digest), capture))
+    return bytes(_get_cached(_captures, source, capture))
 
 
 def find_module_refusal(job: Job) -> str | None:

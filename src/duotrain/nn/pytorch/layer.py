@@ -59,9 +59,13 @@ def _limit_thread_count() -> None:
 def add_module_parameters(layout: ParameterLayout, source: ModuleSource) -> slice:
     """Append the module's parameters to `layout`, and return their indexes."""
     start, description = layout.size, describe_module(source)
+    if not description.has_input_gradient:
+        layout.unused_indexes += [parameter.indexes for parameter in layout.parameters]
     for name, shape in description.parameter_shapes.items():
         values = description.initial_weights[layout.size - start :]
-        layout.add_parameter(name, shape, _create_initializer(values))
+        indexes = layout.add_parameter(name, shape, _create_initializer(values))
+        if name in description.unused_names:
+            layout.unused_indexes.append(indexes)
     return slice(start, layout.size)
 
 

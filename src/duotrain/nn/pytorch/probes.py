@@ -3,13 +3,6 @@
 Only a child process imports this file.
 """
 
-import hashlib
-import inspect
-import os
-import pickle
-import sys
-from pathlib import Path
-
 import numpy as np
 import torch
 
@@ -23,9 +16,7 @@ from duotrain.nn.pytorch.eager import (
 )
 from duotrain.nn.pytorch.inspection import ModuleDescription, ModuleSource
 from duotrain.nn.pytorch.python_state import (
-    is_library_module,
     read_generator_states,
-    read_python_state,
 )
 from duotrain.nn.pytorch.tensors import flatten_tensors
 from duotrain.nn.pytorch.values import add_weight_noise, are_values_close, draw_probe_values
@@ -61,7 +52,6 @@ class _InPlaceFunction(ModuleFunction):
 
 
 def describe_module(source: ModuleSource) -> ModuleDescription:
-    preloaded_names = set(sys.modules)
     with translate_factory_errors(source):
         with create_seeded_module(source) as module, create_seeded_module(source) as second_module:
             problem = _find_state_problem(module, second_module)
@@ -70,7 +60,8 @@ def describe_module(source: ModuleSource) -> ModuleDescription:
             problem = _find_call_problem(source, function)
     if problem is not None:
         raise source.create_refusal(problem)
-    function.forward(function.initial_weights, draw_probe_inputs(source), is_training=False)
+    inputs = draw_probe_inputs(source)
+    function.forward(function.initial_weights, inputs, is_training=False)
     module = function.module
     module.train(True)  # Evaluation mode may have merged some weights.
     names = {parameter: name for name, parameter in module.named_parameters(source.layer_name)}
@@ -78,23 +69,17 @@ def describe_module(source: ModuleSource) -> ModuleDescription:
     # PyTorch's samplers differ in the last bits by platform.
     words = encode_fixed(flatten_tensors(names), WEIGHT_FRACTION_BITS)
     weights = decode_fixed(words, WEIGHT_FRACTION_BITS)
+    projections = function.compute_projections(weights, source.in_features)
+    has_input_gradient, used_parameters = function.find_gradient_paths(weights, inputs)
     return ModuleDescription(
         {name: tuple(parameter.shape) for parameter, name in names.items()},
         weights,
-        function.compute_projections(weights, source.in_features),
+        projections,
         {name: names[parameter] for name, parameter in all_names if name != names[parameter]},
         tuple(map(int, torch.__version__.split(".")[:2])),
-        _compute_code_digest(module, sys.modules.keys() - preloaded_names),
+        tuple(name for parameter, name in names.items() if parameter not in used_parameters),
+        has_input_gradient,
     )
-
-
-def _compute_code_digest(module: torch.nn.Module, imported_names: set[str]) -> bytes:
-    digest = hashlib.sha256(pickle.dumps([dict(os.environ), read_python_state(module)]))
-    for name in sorted(imported_names):
-        path = Path(inspect.getattr_static(sys.modules[name], "__file__", None) or "")
-        if not is_library_module(name) and path.is_file():
-            digest.update(path.read_bytes())
-    return digest.digest()
 
 
 def _find_state_problem(module: torch.nn.Module, second_module: torch.nn.Module) -> str | None:

@@ -25,7 +25,8 @@ from duotrain.config.job import (
 from duotrain.data.statistics import Statistics
 from duotrain.errors import ConfigError
 from duotrain.model_file import CONTINUATION_FILE_NAME, MODEL_FILE_NAME, Model, read_model
-from duotrain.nn.added_categories import extend_tensors
+from duotrain.nn.added_categories import extend_tensors, find_category_refusal
+from duotrain.nn.optimizers.rule import UpdateRule
 from duotrain.nn.pytorch.module_fingerprint import (
     compute_module_fingerprint,
     matches_module_fingerprint,
@@ -100,6 +101,8 @@ def find_model_difference(job: Job, model: Model) -> str | None:
         return (
             f"{prefix} model.loss {loss_type!r}, whose scores have another meaning; use that loss"
         )
+    if refusal := find_category_refusal(model.job, job) or _find_eps_refusal(job, model):
+        return refusal
     job = job.replace_rules(model.job.get_rules())  # They select how a fingerprint is computed.
     expected = model.module_fingerprint or _compute_fingerprint(job, model, model.job.seed)
     if matches_module_fingerprint(job, model.tensors, expected):
@@ -107,6 +110,20 @@ def find_model_difference(job: Job, model: Model) -> str | None:
     if matches_module_fingerprint(replace(job, seed=model.job.seed), model.tensors, expected):
         return f"{prefix} a module whose constants depend on the seed; set seed = {model.job.seed}"
     return f"{prefix} a module that computes other values; install the code that its run used"
+
+
+def _find_eps_refusal(job: Job, model: Model) -> str | None:
+    """Between two roots, ADOPT's state has a divisor to which the earlier `eps` was applied."""
+    rule, earlier_eps = UpdateRule(job.training), UpdateRule(model.job.training).eps
+    if not (job.training.is_continuation and rule.root_interval) or rule.eps == earlier_eps:
+        return None
+    first_step = rule.get_total_step(1)
+    if rule.find_root(first_step).step == first_step - 1:
+        return None
+    return (
+        f"training.step_offset: the optimizer state in {job.model.warm_start} depends on "
+        f"training.optimizer.eps until ADOPT's next root; set it to {earlier_eps} as before"
+    )
 
 
 def find_holdout_refusal(job: Job, model: Model) -> str | None:

@@ -1,0 +1,64 @@
+"""As in PyTorch, weight decay spares the parameters that a module cuts off from the gradient."""
+
+import numpy as np
+import pytest
+
+from duotrain import api
+from duotrain.model_file import read_model
+from support.cluster_harness import create_workspace
+
+SOURCE = """
+import torch
+from torch import nn
+
+class FrozenEncoder(nn.Module):
+    def __init__(self, in_features, out_features):
+        super().__init__()
+        self.encoder, self.head = nn.Linear(in_features, 4), nn.Linear(4, out_features)
+        self.scale = nn.Parameter(torch.ones(1))
+
+    def forward(self, inputs):
+        with torch.no_grad():
+            features = self.encoder(inputs).tanh()
+        return self.head(features) * self.scale.detach()
+
+def create_configured(in_features, out_features):
+    with open(__file__ + ".activation") as file:
+        return nn.Sequential(nn.Linear(in_features, out_features), getattr(nn, file.read())())
+"""
+
+
+@pytest.fixture
+def source_path(tmp_path, monkeypatch):
+    (path := tmp_path / "frozen_encoder.py").write_text(SOURCE)
+    monkeypatch.syspath_prepend(tmp_path)
+    return path
+
+
+def train_tensors(workspace, **options):
+    paths = workspace.job_path, workspace.data_directory, workspace.run_directory
+    api.train_reference(*paths, **options)
+    return read_model(workspace.run_directory / "model.safetensors").tensors
+
+
+@pytest.mark.parametrize("arithmetic", ["fixed", "float64"])
+def test_weight_decay_changes_only_parameters_with_a_gradient(tmp_path, source_path, arithmetic):
+    module = {"type": "torch", "factory": "frozen_encoder:FrozenEncoder", "out_features": 8}
+    job = {
+        "model": {"silo": [{"type": "linear", "out_features": 6}, module]},
+        "training": {"steps": 5, "optimizer": {"type": "adam", "weight_decay": 0.01}},
+    }
+    workspace = create_workspace(tmp_path, job=job)
+    initial, final = (train_tensors(workspace, steps=n, arithmetic=arithmetic) for n in (0, 5))
+    changed_names = [name for name in final if not np.array_equal(initial[name], final[name])]
+    expected_names = [name for name in final if name.startswith(("silo.1.head", "server"))]
+    assert changed_names == expected_names
+
+
+def test_each_api_call_captures_the_module_again(tmp_path, source_path):
+    module = {"type": "torch", "factory": "frozen_encoder:create_configured", "out_features": 8}
+    workspace, weights = create_workspace(tmp_path, job={"model": {"silo": [module]}}), []
+    for activation in "ReLU", "SiLU":
+        source_path.with_suffix(".py.activation").write_text(activation)
+        weights.append(train_tensors(workspace)["silo.0.0.weight"])
+    assert not np.array_equal(*weights)

@@ -1,0 +1,110 @@
+"""A warm start that changes its job keeps the earlier scores and state, or is refused."""
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet
+import pytest
+
+from duotrain import api
+from duotrain.config.job_file import load_job
+from duotrain.config.run_rules import SETUP_VERSION
+from duotrain.errors import ConfigError
+from duotrain.model_file import read_model
+from duotrain.nn.optimizers.server import StateScales
+from duotrain.reference import fixed_point
+from support.cluster_harness import create_table, create_workspace, write_job, write_silos
+from support.continuation_harness import create_best_job, merge_jobs
+
+
+def train_model(directory, name, job, table, **options):
+    write_silos(directory / f"{name}-data", table, (len(table) - 100, 100))
+    write_job(directory / f"{name}.toml", job)
+    paths = directory / f"{name}.toml", directory / f"{name}-data", directory / name
+    return api.train_reference(*paths, **options)
+
+
+def create_code_table(cells, row_count=400):
+    codes = pa.array(np.resize(np.array(cells, object), row_count), pa.string())
+    return create_table(row_count).append_column("code", codes)
+
+
+def score_cells(directory, name, cells):
+    table = create_table(1).take([0] * len(cells)).append_column("code", pa.array(cells))
+    pyarrow.parquet.write_table(table, directory / "rows.parquet")
+    api.predict_file(directory / name, directory / "rows.parquet", directory / "scores.parquet")
+    return pyarrow.parquet.read_table(directory / "scores.parquet")["score"].to_numpy()
+
+
+def add_value(directory, values, added_value, cells, **keys):
+    """Train on `values`, and release a warm start with `added_value` at step 0."""
+    data = {"categorical": {"code": {"values": values}}}
+    train_model(directory, "first", {"data": data}, create_code_table(cells))
+    data = {"categorical": {"code": {"values": [*values, added_value], **keys}}}
+    job = {"data": data, "model": {"warm_start": "first/model.safetensors"}}
+    train_model(directory, "second", job, create_code_table(cells), steps=0)
+
+
+@pytest.mark.parametrize(("values", "added_value"), [(["1.1", "1.2"], "1.10"), (["a", "b"], "A")])
+def test_added_spelling_starts_as_the_category_that_it_had(tmp_path, values, added_value):
+    add_value(tmp_path, values, added_value, values)
+    cells = [*values, added_value, "other"]
+    expected = score_cells(tmp_path, "first", cells)
+    assert expected[2] == pytest.approx(expected[0]) != pytest.approx(expected[3])
+    np.testing.assert_allclose(score_cells(tmp_path, "second", cells), expected, rtol=1e-12)
+
+
+def test_added_value_that_unlists_boolean_words_needs_a_type(tmp_path):
+    with pytest.raises(ConfigError, match=r"data\.categorical\.code, a cell .* another score"):
+        add_value(tmp_path, [0, 1], 2, ["0", "1"])
+    add_value(tmp_path, [0, 1], 2, ["0", "1"], type="integer")
+    scores = (score_cells(tmp_path, name, ["0", "1", "2"]) for name in ("first", "second"))
+    np.testing.assert_allclose(*scores, rtol=1e-12)
+
+
+def test_adopt_changes_eps_only_at_a_root(tmp_path):
+    def continue_run(step_offset, eps):
+        optimizer, table = {"type": "adopt", "root_interval": 4}, create_table(400)
+        job = {"training": {"steps": step_offset, "optimizer": optimizer}}
+        train_model(tmp_path, "first", job, table)
+        training = {"steps": 1, "step_offset": step_offset, "optimizer": optimizer | {"eps": eps}}
+        job = {"model": {"warm_start": "first/continuation.safetensors"}, "training": training}
+        return train_model(tmp_path, "second", job, table)["model_digest"]
+
+    refused_offsets = []
+    for step_offset in range(32, 36):
+        try:
+            assert continue_run(step_offset, 1.0) != continue_run(step_offset, 1e-6)
+        except ConfigError as error:
+            refused_offsets.append((step_offset, "optimizer.eps" in str(error)))
+    assert [names_key for _, names_key in refused_offsets] == [True] * 3
+
+
+def test_wide_state_continues_despite_a_rounded_bound():
+    earlier, scales = (
+        StateScales(True, 20, 20, 2.0**-30, bound) for bound in (128450.56024432, 128450.56024431)
+    )
+    assert scales.get_shift_from(earlier) is None
+    assert StateScales(True, 20, 20, 2.0**-30, 128000.0).get_shift_from(earlier) == 0
+
+
+def test_reference_trains_the_model_of_a_trial_job(tmp_path):
+    job, table = {"data": {"validation_fraction": 0.2}}, create_table(400)
+    expected = train_model(tmp_path, "full", job, table)
+    assert train_model(tmp_path, "trial", job | {"training": {"trial": True}}, table) == expected
+    assert read_model(tmp_path / "trial/model.safetensors").job == load_job(tmp_path / "full.toml")
+
+
+def test_reference_replay_follows_a_release_that_omitted_its_validation(tmp_path, monkeypatch):
+    job = merge_jobs(create_best_job({}, lr=0.003), {"training": {"batch_size": 256}})
+    workspace = create_workspace(tmp_path, job=job)
+    monkeypatch.setattr(api, "read_setup_version", lambda _: SETUP_VERSION)
+    monkeypatch.setattr(api, "_read_run_plans", lambda *_: [None] * 6)
+    monkeypatch.setattr(api, "read_kinds", lambda *_: ["step", "export"])
+    run_reference = fixed_point.run_reference
+
+    def run_default_plans(job, data, output, steps, _plans, *arguments, **options):
+        return run_reference(job, data, output, steps, None, *arguments, **options)
+
+    monkeypatch.setattr(fixed_point, "run_reference", run_default_plans)
+    paths = workspace.job_path, workspace.data_directory, workspace.run_directory
+    assert api.train_reference(*paths, replay_directory=tmp_path)["best_step"] == 4
