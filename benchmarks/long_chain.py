@@ -24,7 +24,6 @@ import numpy as np
 import psutil
 
 from duotrain.commit.history import read_history
-from duotrain.commit.persistence.database import wait_for_backfill
 from duotrain.commit.persistence.payload_files import read_payload_file
 from duotrain.commit.record import (
     SERVER_NAMES,
@@ -115,19 +114,6 @@ def wait_for_record(run_directory: Path, index: int) -> float:
     return wait_until(lambda: query_chain(run_directory, query, index), f"record {index}")[0]
 
 
-def measure_backfill(run_directory: Path, first_index: int, start_time: float) -> dict[str, float]:
-    """Return the time until the helper has every record, and the commit gaps until then."""
-    wait_for_backfill(run_directory / "helper")
-    figures = {"backfill_seconds": time.time() - start_time}
-    query = (
-        "SELECT total(gap) / max(1, count(gap)), coalesce(max(gap), 0) FROM (SELECT 1000 * "
-        "(committed_at - lag(committed_at) OVER (ORDER BY record_index)) AS gap FROM records "
-        "WHERE record_index >= ? AND is_confirmed)"
-    )
-    mean_ms, max_ms = query_chain(run_directory, query, first_index)
-    return figures | {"backfill_mean_gap_ms": mean_ms, "backfill_max_gap_ms": max_ms}
-
-
 def measure_run(workspace, chain_directory: Path) -> dict[str, float]:
     """Resume a copy of the chain. A restart lasts until three more records have committed."""
     run_directory, figures = workspace.run_directory, {}
@@ -148,8 +134,6 @@ def measure_run(workspace, chain_directory: Path) -> dict[str, float]:
                     shutil.rmtree(run_directory / party_name)
                 index, start_time = get_last_index(), time.time()
             figures[f"{label}_seconds"] = wait_for_record(run_directory, index + 3) - start_time
-            if label == "empty_helper":
-                figures |= measure_backfill(run_directory, index + 3, start_time)
             if party_name in SERVER_NAMES:
                 wait_for_record(run_directory, index + RECORDS_BETWEEN_KILLS)
                 process = psutil.Process(cluster.get_process_ids(party_name)[0])

@@ -37,8 +37,6 @@ SCALED_CONSTANTS = {
     "duotrain.worker.round_trips.PROBE_INTERVAL_SECONDS": 0.2,
     "duotrain.commit.replication.synchronization.RECORD_BATCH_SIZE_BYTES": 1000,
     "duotrain.commit.replication.synchronization.PAYLOAD_WINDOW_COUNT": 3,
-    "duotrain.commit.replication.backfill.BATCH_RECORD_COUNT": 2,
-    "duotrain.commit.replication.backfill.BATCH_INTERVAL_SECONDS": 0.2,
     "duotrain.silo.state_files.snapshots.MIN_STATE_BYTES": 0,
     "duotrain.silo.state_files.snapshots.MIN_INTERVAL_SECONDS": 0.1,
 }

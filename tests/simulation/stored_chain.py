@@ -2,10 +2,9 @@
 
 import functools
 import sqlite3
-from contextlib import closing, suppress
+from contextlib import closing
 from typing import NamedTuple
 
-import msgspec
 from blake3 import blake3
 
 from duotrain.commit.record import Record, decode_record, hash_encoded_record
@@ -15,14 +14,11 @@ DATABASE_PATH = "chain.sqlite"
 
 
 class Chain(NamedTuple):
-    """`records` omits those of `uncopied_indexes`, and `confirmed_count` does not count them."""
-
     records: list[Record]
     hashes: list[bytes]
     confirmed_count: int
     prune_index: int
     has_intact_hashes: bool = True
-    uncopied_indexes: range = range(0)
 
     def list_required_digests(self) -> list[bytes]:
         """Return the payloads without which training or a silo's replay could not continue."""
@@ -62,9 +58,8 @@ def _parse_database(content: bytes) -> Chain:
         try:
             # Bytes 18 and 19 select the write-ahead log, which a database in memory cannot have.
             connection.deserialize(content[:18] + b"\1\1" + content[20:])
-            uncopied_indexes = _select_uncopied_indexes(connection)
             query = "SELECT record, record_hash, is_confirmed, record_index FROM records ORDER BY 4"
-            rows = [row for row in connection.execute(query) if row[3] not in uncopied_indexes]
+            rows = connection.execute(query).fetchall()
             (prune_index,) = connection.execute("SELECT prune_index FROM retention").fetchone()
         except sqlite3.DatabaseError:
             return Chain([], [], 0, 0)
@@ -75,13 +70,4 @@ def _parse_database(content: bytes) -> Chain:
         len(rows) - 1 if rows and not rows[-1][2] else len(rows),
         prune_index,
         hashes == [row[1] for row in rows],
-        uncopied_indexes,
     )
-
-
-def _select_uncopied_indexes(connection) -> range:
-    query = "SELECT content FROM metadata WHERE name = 'uncopied_indexes'"
-    with suppress(sqlite3.DatabaseError):
-        for (content,) in connection.execute(query):
-            return range(*msgspec.msgpack.decode(content[blake3.digest_size :]))
-    return range(0)

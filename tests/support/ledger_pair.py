@@ -55,7 +55,7 @@ class LedgerPair:
         while self.ledgers:
             self.ledgers.pop().close()
 
-    async def connect(self, awaits_backfill=True):
+    async def connect(self):
         """Open a session, and raise the error of the server that refused it, if any."""
 
         def send_to(index, message, *arrays):
@@ -73,12 +73,10 @@ class LedgerPair:
             for index, ledger in enumerate(self.ledgers)
         ]
         await asyncio.gather(*(ledger.synchronize() for ledger in self.ledgers))
-        for ledger, session in zip(self.ledgers, sessions, strict=True) if awaits_backfill else ():
-            await session.wait_until(lambda ledger=ledger: not ledger.get_uncopied_record_count())
 
-    async def restart(self, awaits_backfill=True, **options):
+    async def restart(self, **options):
         self.open(**options)
-        await self.connect(awaits_backfill)
+        await self.connect()
 
     async def stage_record(self, kind, row_counts=(3, 1), attempt=None):
         """Stage random payloads on both servers, and return the record that names them."""

@@ -13,7 +13,7 @@ from blake3 import blake3
 
 from duotrain.commit.chain import StoredChain, find_retained_digests
 from duotrain.commit.fingerprints import FINGERPRINT_FILE_NAME, read_fingerprints
-from duotrain.commit.persistence.database import DATABASE_FILE_NAME, read_chain, wait_for_backfill
+from duotrain.commit.persistence.database import DATABASE_FILE_NAME, read_chain
 from duotrain.commit.persistence.payload_files import read_payload_file
 from duotrain.commit.record import compute_payload_digest, decode_record
 from duotrain.commit.silo_head import HEAD_FILE_NAME, SiloHead, find_current_slot
@@ -160,7 +160,6 @@ def _read_silo_head(path: Path, node: NodeEvidence) -> None:
 
 
 def _read_server_chain(directory: Path, node: NodeEvidence) -> None:
-    wait_for_backfill(directory)
     node.chain = chain = read_chain(directory)
     node.is_running = DirectoryLock.find_holder(directory) is not None
     if chain.confirmed_count:

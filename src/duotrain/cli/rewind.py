@@ -9,7 +9,7 @@ from typer import Argument, Option
 from duotrain.cli.ownership import preserve_ownership
 from duotrain.cli.parameters import DEFAULT_CONSORTIUM
 from duotrain.cli.records import select_directories
-from duotrain.commit.errors import IncompleteChainError
+from duotrain.commit.errors import InvalidChainError
 from duotrain.commit.persistence.database import DATABASE_FILE_NAME, read_chain
 from duotrain.commit.record import EMPTY_CHAIN_HASH
 from duotrain.config.consortium import load_consortium, write_consortium
@@ -120,7 +120,7 @@ def _check_chain(state_directory: Path, record_hash: bytes, has_count: bool) -> 
     try:
         with preserve_ownership(state_directory):
             known_hashes = {entry.record_hash for entry in read_chain(state_directory).entries}
-    except IncompleteChainError:
+    except InvalidChainError:
         return  # The servers compare the hash with their chain when they connect.
     if has_count or not known_hashes:
         known_hashes.add(EMPTY_CHAIN_HASH)

@@ -83,7 +83,7 @@ def _render_status(status: RunStatus) -> RenderableType:
         ("Waiting for", describe_waits(status)),
         ("Dropped attempts", str(status.dropped_attempt_count or "")),
         ("Validation", format_metrics(status.validation)),
-        ("Old records to copy", str(status.uncopied_record_count or "")),
+        ("Records to copy", str(status.uncopied_record_count or "")),
     ]
     return create_table((), [row for row in rows if row[1]])
 

@@ -35,13 +35,11 @@ class StoredChain(NamedTuple):
         confirmed_count: Length of the prefix of the chain that both servers are known to hold.
             At most one entry follows it: the orchestrator's unacknowledged decision.
         prune_index: Index of the newest verified checkpoint record, or 0.
-        uncopied_indexes: The records that the backfill has yet to copy or link to the chain.
     """
 
     entries: list[Entry]
     confirmed_count: int
     prune_index: int
-    uncopied_indexes: range = range(0)
 
 
 def create_entry(encoded: bytes, committed_at: float) -> Entry:

@@ -1,7 +1,5 @@
 """Errors of the commit package. A node handles those with a class here instead of exiting."""
 
-from pathlib import Path
-
 from duotrain.errors import DuotrainError, HaltError, StorageError
 
 
@@ -17,18 +15,6 @@ class PrunedPayloadError(DuotrainError):
 
 class InvalidChainError(StorageError):
     """Stored or received records are undecodable or do not form a hash chain."""
-
-
-class IncompleteChainError(StorageError):
-    """A reader needs every record, and the backfill has yet to copy `uncopied_indexes`."""
-
-    @classmethod
-    def create(cls, state_directory: Path, uncopied_indexes: range) -> "IncompleteChainError":
-        return cls(
-            f"The server of {state_directory} has yet to copy records {uncopied_indexes[0]} to "
-            f"{uncopied_indexes[-1]}; run both servers until it has, or use the other server's "
-            "state directory."
-        )
 
 
 def create_invalid_chain_error(cause: Exception) -> SessionError:

@@ -9,7 +9,7 @@ from typing import NamedTuple
 from duotrain.commit.chain import Entry
 from duotrain.commit.errors import InvalidChainError
 from duotrain.commit.persistence import queries
-from duotrain.commit.persistence.database import read_chain, read_database, wait_for_backfill
+from duotrain.commit.persistence.database import read_chain, read_database
 from duotrain.commit.record import Record, RosterEntry, decode_record
 from duotrain.errors import StorageError
 
@@ -35,7 +35,6 @@ class History(NamedTuple):
 
 def read_history(state_directory: Path) -> History:
     """Return the verified records that this server knows both servers to hold."""
-    wait_for_backfill(state_directory)
     with _explain_invalid_chain(state_directory):
         chain = read_chain(state_directory)
     return _create_history(chain.entries[: chain.confirmed_count])

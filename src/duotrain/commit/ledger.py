@@ -150,17 +150,7 @@ class Ledger:
 
     def request_full_check(self) -> None:
         """Make the next synchronization verify and repair every record and validation payload."""
-        self._store.needs_full_check = self._store.is_run_ending = True
-
-    def mark_run_ending(self) -> None:
-        """Make every later synchronization copy the whole chain, because this server may exit."""
-        self._store.is_run_ending = True
-
-    async def complete_chains(self) -> None:
-        """Return once both servers have every record, so that the orchestrator can end the run."""
-        self.mark_run_ending()
-        if self._get_session().machine.has_backfill:
-            await self.synchronize()
+        self._store.needs_full_check = True
 
     async def synchronize(self) -> None:
         """Return once both servers hold the same chain with all its retained payloads.
@@ -244,8 +234,8 @@ class Ledger:
         return self._store.confirmed_count
 
     def get_uncopied_record_count(self) -> int:
-        """Return how many old records the backfill has yet to copy from the other server."""
-        return len(self._store.uncopied_indexes)
+        """Return how many of the other server's confirmed records this one has yet to store."""
+        return max(0, self._store.peer_confirmed_count - self.record_count)
 
     @property
     def head(self) -> Record | None:
@@ -278,7 +268,7 @@ class Ledger:
         return self.run.get_run_id(self._job_hash, setup_hash).differs_from(self.get_run_id())
 
     def get_record(self, index: int) -> Record:
-        """Return a confirmed record. If it is corrupt or uncopied, end the session to copy it."""
+        """Return a confirmed record. If it is corrupt, end the session to copy it."""
         return decode_record(self._get_entry(index).encoded)
 
     def get_record_hash(self, index: int) -> bytes:
@@ -331,7 +321,6 @@ class Ledger:
 
         A missing or corrupt file ends the session, so that the next one copies it from the peer.
         """
-        await self._wait_until_copied(record.index)
         digest = record.payload_digests[name]
         payload = self._store.payloads.get_cached_payload(digest)
         if payload is None:
@@ -381,7 +370,6 @@ class Ledger:
         session = self._get_session()
         with _translate_disk_full_error():
             await session.wait_until_synchronized(should_settle_commit=False)
-        await self._wait_until_copied(head.index if head else 0)
         if head is None or self._is_consistent(head):
             return
         # The peer may have moved on with a second copy of this server, which is no data loss.
@@ -423,12 +411,6 @@ class Ledger:
             # A damaged database lacks its setup record until the synchronization.
             run_id = setup.run_id if setup.kind == "setup" else self.run.id
             self.run.check_stored_run(run_id, record.rewind_count, self._description)
-
-    async def _wait_until_copied(self, index: int) -> None:
-        if index in self._store.uncopied_indexes:
-            session = self._get_session()
-            with _translate_disk_full_error():
-                await session.wait_until(lambda: index not in self._store.uncopied_indexes)
 
     def _list_retained_payloads(self) -> list[tuple[Entry, PayloadName]]:
         retained = self._store.retained

@@ -207,7 +207,6 @@ class PeerSession:
                 context, self._inbox, options, node.peer, node.attempt_failures
             )
             run_end = await orchestrator.run()
-            await node.ledger.complete_chains()
             node.shutdown.record_end(run_end)
         else:
             helper = Helper(context, self._inbox, options, node.peer, node.attempt_failures)

@@ -94,7 +94,6 @@ class Shutdown:
 
     def record_end(self, run_end: messages.RunEnded) -> None:
         """Only the orchestrator can tell from its arguments whether a stopped run resumes."""
-        self._ledger.mark_run_ending()
         self._update_pending_nodes()
         if run_end.is_final or self._is_orchestrator:
             self._file.store(run_end)

@@ -56,7 +56,7 @@ class _MonitorCollector(Collector):
             ("committed_step", "Last step that both servers hold", status.committed_step),
             ("stop_step", "Step at which the run stops", status.total_steps),
             ("steps_per_minute", "Recent commit rate", status.steps_per_minute),
-            ("uncopied_records", "Old records yet to copy", status.uncopied_record_count),
+            ("uncopied_records", "Records yet to copy", status.uncopied_record_count),
         ):
             yield GaugeMetricFamily(f"duotrain_{name}", description, value=value)
         yield CounterMetricFamily("duotrain_rounds", "Protocol rounds", value=totals.round_count)

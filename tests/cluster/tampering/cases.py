@@ -13,7 +13,6 @@ import msgspec
 import numpy as np
 from msgspec import inspect
 
-from duotrain.commit.replication.messages import BackfillMessage
 from duotrain.protocol import data_messages, messages
 
 SEED = os.environ.get("TAMPERING_SEED", "0")
@@ -41,7 +40,6 @@ BETWEEN_COORDINATORS = {
     **dict.fromkeys(["ChainSummary", "ChainSynchronized"], "resumed"),
     **dict.fromkeys(["ChainRecords", "ChainPayload"], "empty {recipient}"),
     **dict.fromkeys(["ChainRecordsRequest", "ChainPayloadRequest"], "empty {sender}"),
-    **dict.fromkeys(each.__name__ for each in typing.get_args(BackfillMessage)),
     **dict.fromkeys(
         ["Waiting", "DiskFault", "ChainProbe", "ChainFailure", "FailedCheck", "Finish"]
     ),

@@ -182,11 +182,6 @@ class Hooks:
             with observe_write(entries := list(entries)):
                 original(database, start_index, entries, *arguments)
 
-        @wrap_function(ChainDatabase, "write_partial_chain")
-        def write_partial_chain(original, database, entries, *arguments):
-            with observe_write(entries := list(entries)):
-                original(database, entries, *arguments)
-
         def store_payload(original, files, digest, *arguments):
             with self._surround_with_points(f"store payload following {self._record_kind}"):
                 sync_count = self._get_sync_count()
@@ -198,7 +193,6 @@ class Hooks:
         wrap_function(PayloadFiles, "sync_payload")(store_payload)
         self._add_points(ChainDatabase, "mark_confirmed", lambda: f"store mark {self._record_kind}")
         self._add_points(ChainDatabase, "write_prune_index", lambda: "store prune_index")
-        self._add_points(ChainDatabase, "write_backfill", lambda: "store backfill")
         self._add_points(PayloadFiles, "remove_payload", lambda: "store removal")
         self._add_points(os, "fsync", lambda: "store fsync")
 

@@ -17,7 +17,7 @@ from duotrain.commit.persistence.database import read_chain
 from duotrain.commit.persistence.payload_files import PayloadFiles, get_payload_path
 from duotrain.commit.record import compute_record_hash
 from duotrain.commit.replication import session, synchronization
-from duotrain.commit.replication.messages import BackfillMessage, ChainCommit
+from duotrain.commit.replication.messages import ChainCommit
 from duotrain.commit.silo_head import SiloHead
 from duotrain.errors import HaltError
 from support.ledger_pair import execute_sql, run_with_pair
@@ -69,29 +69,6 @@ async def test_a_restart_reads_as_many_records_after_any_step_count(pair, monkey
         counts.append(len(read_entries))
         assert len(pair.ledgers[0]._store.retained.list_entries()) == 3
     assert counts[0] == counts[1]
-
-
-@run_with_pair
-async def test_an_empty_server_awaits_as_many_records_after_any_step_count(pair, monkeypatch):
-    """At about 50 microseconds per record, 200,000 steps exceed the 2 s for a recovery."""
-    record_counts, decode_entries = [], synchronization.decode_entries
-
-    def count_entries(content):
-        record_counts[-1] += len(entries := decode_entries(content))
-        return entries
-
-    monkeypatch.setattr(synchronization, "decode_entries", count_entries)
-    for step_count in 10, 100:
-        await commit_and_prune(pair, step_count)
-        pair.close()
-        shutil.rmtree(pair.directories[1])
-        record_counts.append(0)
-        pair.should_drop = lambda message: isinstance(message, BackfillMessage)
-        await pair.restart(awaits_backfill=False)
-        await pair.commit_kinds("step")
-        pair.should_drop = lambda message: False
-        await pair.connect()
-    assert record_counts[0] == record_counts[1]
 
 
 @pytest.mark.parametrize("seed", range(4))

@@ -4,8 +4,7 @@ import shutil
 import sqlite3
 import tempfile
 import threading
-import time
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import closing, contextmanager, suppress
 from itertools import islice, pairwise
 from pathlib import Path
@@ -14,13 +13,13 @@ from typing import Any, NamedTuple, TypeVar
 import msgspec
 
 from duotrain.commit.chain import Entry, StoredChain
-from duotrain.commit.errors import IncompleteChainError, InvalidChainError
+from duotrain.commit.errors import InvalidChainError
 from duotrain.commit.persistence import parity, queries
 from duotrain.commit.persistence.database_errors import translate_database_errors
+from duotrain.commit.persistence.retention import RetainedEntries
 from duotrain.errors import StorageError
 from duotrain.storage.atomic_file import create_directory, sync_path
 from duotrain.storage.state_directory import (
-    DirectoryLock,
     create_disk_full_error,
     quarantine_files,
     translate_os_errors,
@@ -42,9 +41,6 @@ MAX_IDLE_WAL_SIZE_BYTES = 1 << 20
 MAX_INTEGRITY_CHECK_SIZE_BYTES = 1 << 20
 # A checkpoint of the log rewrites the pages of fewer records, so a read of these goes beyond them.
 RECHECKED_RECORD_COUNT = WAL_CHECKPOINT_PAGE_COUNT * 3 // 2
-# A reader waits this long for the next batch of a running server's backfill.
-BACKFILL_TIMEOUT_SECONDS = 10.0
-BACKFILL_POLL_SECONDS = 0.2
 
 Result = TypeVar("Result")
 
@@ -102,28 +98,7 @@ def _has_foreign_log(path: Path) -> bool:
 
 def read_chain(state_directory: Path) -> StoredChain:
     """Read and verify a server's whole chain without modifying it. The server may be running."""
-
-    def select_chain(connection: sqlite3.Connection) -> StoredChain:
-        try:
-            return queries.select_chain(connection)
-        except InvalidChainError:
-            if indexes := queries.select_uncopied_indexes(connection):
-                raise IncompleteChainError.create(state_directory, indexes) from None
-            raise
-
-    return read_database(state_directory, select_chain) or StoredChain([], 0, 0)
-
-
-def wait_for_backfill(state_directory: Path) -> None:
-    """Return once the server has every record, has stopped or makes no progress in copying them."""
-    previous_indexes, deadline = range(0), 0.0
-    with suppress(StorageError):  # The caller's own read reports it.
-        while indexes := read_database(state_directory, queries.select_uncopied_indexes):
-            if indexes != previous_indexes:
-                previous_indexes, deadline = indexes, time.monotonic() + BACKFILL_TIMEOUT_SECONDS
-            if time.monotonic() >= deadline or DirectoryLock.find_holder(state_directory) is None:
-                return
-            time.sleep(BACKFILL_POLL_SECONDS)
+    return read_database(state_directory, queries.select_chain) or StoredChain([], 0, 0)
 
 
 def read_database(
@@ -214,7 +189,7 @@ class ChainDatabase:
         """Rebuild a database that failed to load from its own records, if they are all intact."""
         try:
             chain = read_chain(self._path.parent)
-        except (InvalidChainError, IncompleteChainError):
+        except InvalidChainError:
             return False
         if chain.entries:
             self.replace_chain(chain.entries, chain.confirmed_count, chain.prune_index)
@@ -271,37 +246,22 @@ class ChainDatabase:
                 return self.load_chain()
 
     def write_records(
-        self, start_index: int, entries: Iterable[Entry], is_confirmed: bool, prune_index: int
+        self,
+        start_index: int,
+        entries: Iterable[Entry],
+        is_confirmed: bool,
+        prune_index: int,
+        retained: RetainedEntries | None = None,
     ) -> None:
-        """Replace the records from `start_index` on, in one durable transaction."""
+        """Replace the records from `start_index` on, in one durable transaction.
+
+        `retained`, the snapshot of the resulting chain, saves a scan of the new records.
+        """
         self._min_record_count = start_index
         with self._open_transaction("FULL") as connection:
             connection.execute("DELETE FROM records WHERE record_index >= ?", (start_index,))
             self._insert_records(entries, is_confirmed)
-            self._update_prune_index(prune_index)
-
-    def write_partial_chain(
-        self, entries: Iterable[Entry], prune_index: int, uncopied_indexes: range
-    ) -> None:
-        """Store an excerpt and the confirmed records after it, in one durable transaction."""
-        with self._open_transaction("FULL") as connection:
-            connection.execute("DELETE FROM records WHERE record_index >= 0")
-            self._insert_records(entries, True)
-            queries.register_excerpt(connection, uncopied_indexes)
-            self._update_prune_index(prune_index)
-
-    def write_backfill(self, entries: Sequence[Entry], prune_index: int) -> range:
-        """Store the last uncopied records in one durable transaction, and return the others."""
-        start_index, stop_index = entries[0].header.index, entries[-1].header.index + 1
-        uncopied_indexes = range(1, start_index)
-        with self._open_transaction("FULL") as connection:
-            statement = "DELETE FROM records WHERE record_index >= ? AND record_index < ?"
-            connection.execute(statement, (start_index, stop_index))
-            self._insert_records(entries, True)
-            queries.update_uncopied_indexes(connection, uncopied_indexes)
-            parity_stop_index = min(prune_index, stop_index + parity.BLOCK_RECORD_COUNT)
-            parity.advance_parity(connection, start_index, parity_stop_index)
-        return uncopied_indexes
+            self._update_prune_index(prune_index, retained)
 
     def write_prune_index(self, prune_index: int, file_fingerprint: int) -> None:
         content = msgspec.msgpack.encode(queries.DurableFiles(prune_index, file_fingerprint))
@@ -376,8 +336,7 @@ class ChainDatabase:
         self._is_overwritten = True
         with self._read_lock, translate_database_errors(self._path):
             connection, stop_index = self._read_connection, self._min_record_count
-            start_index = stop_index - RECHECKED_RECORD_COUNT
-            start_index = max(start_index, queries.select_uncopied_indexes(connection).stop)
+            start_index = max(0, stop_index - RECHECKED_RECORD_COUNT)
             entries = list(queries.select_entries(connection, start_index, stop_index))
         if len(entries) < stop_index - start_index:
             raise InvalidChainError(f"another process overwrote {self._path} while this node ran")
@@ -412,12 +371,13 @@ class ChainDatabase:
         if is_damaged:
             return queries.select_chain_end(connection)
         connection.execute(_METADATA_SCHEMA)
+        if uncopied := queries.select_uncopied_indexes(connection):
+            raise InvalidChainError(f"records {uncopied[0]} to {uncopied[-1]} were never copied")
         with self._open_transaction("FULL"):
             indexes = self._update_retained_indexes(queries.select_prune_index(connection))
             # This reads records only where parity is corrupt, or an earlier release wrote none.
             parity.advance_parity(connection, 0, indexes.prune_index)
-        chain = queries.select_retained_chain(connection, indexes)
-        return chain._replace(uncopied_indexes=queries.select_uncopied_indexes(connection))
+        return queries.select_retained_chain(connection, indexes)
 
     def _insert_records(self, entries: Iterable[Entry], is_confirmed: bool) -> None:
         rows = (
@@ -440,16 +400,23 @@ class ChainDatabase:
                 if self.is_open:
                     self._record_own_write()
 
-    def _update_prune_index(self, prune_index: int) -> None:
+    def _update_prune_index(
+        self, prune_index: int, retained: RetainedEntries | None = None
+    ) -> None:
         query = "UPDATE retention SET prune_index = :index WHERE prune_index != :index"
         if self._connection.execute(query, {"index": prune_index}).rowcount:
-            self._update_retained_indexes(prune_index)
+            self._update_retained_indexes(prune_index, retained)
 
-    def _update_retained_indexes(self, prune_index: int) -> queries.RetainedIndexes:
+    def _update_retained_indexes(
+        self, prune_index: int, retained: RetainedEntries | None = None
+    ) -> queries.RetainedIndexes:
         indexes = queries.select_retained_indexes(self._connection)
         if indexes.prune_index != prune_index:
             start_index = indexes.prune_index
-            indexes = queries.advance_retained_indexes(self._connection, indexes, prune_index)
+            if retained is None:
+                indexes = queries.advance_retained_indexes(self._connection, indexes, prune_index)
+            else:
+                indexes = queries.list_retained_indexes(retained)
             content = msgspec.msgpack.encode(indexes)
             queries.update_metadata(self._connection, queries.RETAINED_INDEXES_NAME, content)
             parity.advance_parity(self._connection, start_index, prune_index)

@@ -28,12 +28,7 @@ class Parity(NamedTuple):
 
 
 def advance_parity(connection: sqlite3.Connection, start_index: int, stop_index: int) -> None:
-    """Include the records before `stop_index`, in each block from that of `start_index` on.
-
-    A block with uncopied records gets its parity when the backfill completes it.
-    """
-    if uncopied_indexes := queries.select_uncopied_indexes(connection):
-        start_index = max(start_index, uncopied_indexes[-1] + BLOCK_RECORD_COUNT)
+    """Include the records before `stop_index`, in each block from that of `start_index` on."""
     for block_index in range(
         start_index // BLOCK_RECORD_COUNT, -(-stop_index // BLOCK_RECORD_COUNT)
     ):

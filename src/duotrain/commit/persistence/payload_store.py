@@ -6,7 +6,7 @@ concurrently.
 
 import threading
 from collections import deque
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from functools import reduce
@@ -14,6 +14,7 @@ from operator import xor
 from typing import NamedTuple
 
 from duotrain.commit.errors import SessionError
+from duotrain.commit.pending_writes import record_progress
 from duotrain.commit.persistence.payload_files import PayloadFiles
 from duotrain.commit.record import compute_payload_digest
 from duotrain.errors import DiskFullError
@@ -27,7 +28,7 @@ CACHED_PAYLOAD_COUNT = 6
 """The payloads of the newest records stay in memory, unless they exceed the next limit."""
 MAX_CACHED_PAYLOAD_BYTES = 2**23
 SYNC_THREAD_COUNT = 16
-"""The number of concurrent fsyncs for the files that a process finds at its start."""
+"""The number of concurrent fsyncs for the files that a process finds at its start, or copies."""
 
 # Receives the name of a recovery action and a description for the log.
 RecoveryCallback = Callable[[str, str], None]
@@ -38,6 +39,12 @@ class _StagedPayload(NamedTuple):
     payload: Words
     appended_record_count: int
     is_abandoned: Callable[[], bool]
+
+
+def _call_for_digests(function: Callable[[bytes], None], digests: list[bytes]) -> None:
+    with ThreadPoolExecutor(SYNC_THREAD_COUNT, "payload-sync") as pool:
+        for _ in (pool.map if len(digests) >= SYNC_THREAD_COUNT else map)(function, digests):
+            record_progress()
 
 
 class PayloadStore:
@@ -84,6 +91,10 @@ class PayloadStore:
             raise SessionError(f"The peer's copy of payload {digest.hex()} has the wrong digest.")
         self._write_payload(digest, payload)
 
+    def import_payloads(self, payloads: Mapping[bytes, Words]) -> None:
+        """Like `import_payload` for each digest, with concurrent fsyncs if there are many."""
+        _call_for_digests(lambda digest: self.import_payload(digest, payloads[digest]), [*payloads])
+
     def get_cached_payload(self, digest: bytes) -> Words | None:
         with self._condition:
             items = [*self._cached, *self._staged]
@@ -119,12 +130,7 @@ class PayloadStore:
 
         stored_digests = self._stored_digests.intersection(digests)
         if unsynced_digests := sorted(stored_digests & self._unsynced_digests):
-            if len(unsynced_digests) <= SYNC_THREAD_COUNT:
-                for digest in unsynced_digests:
-                    sync_file(digest)
-            else:
-                with ThreadPoolExecutor(SYNC_THREAD_COUNT, "payload-sync") as pool:
-                    list(pool.map(sync_file, unsynced_digests))
+            _call_for_digests(sync_file, unsynced_digests)
             self._files.sync_directory()
             self._unsynced_digests.difference_update(unsynced_digests)
         return stored_digests & self._stored_digests

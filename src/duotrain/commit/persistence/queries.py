@@ -10,7 +10,6 @@ import msgspec
 from duotrain.commit.chain import Entry, StoredChain, create_entry, iterate_linked_entries
 from duotrain.commit.errors import InvalidChainError
 from duotrain.commit.persistence.retention import RetainedEntries
-from duotrain.commit.record import decode_header
 from duotrain.storage.state_file import add_checksum, remove_checksum
 
 RETAINED_INDEXES_NAME = "retained_indexes"
@@ -46,30 +45,9 @@ def update_metadata(connection: sqlite3.Connection, name: str, content: bytes) -
 
 
 def select_uncopied_indexes(connection: sqlite3.Connection) -> range:
-    """Without an intact row, a missing record counts as corrupt, and a repair copies it."""
-    query = "SELECT 1 FROM sqlite_master WHERE name = 'metadata'"
-    has_table = connection.execute(query).fetchone()
-    content = select_metadata(connection, UNCOPIED_INDEXES_NAME) if has_table else b""
+    """Return the old records that release 0.3.0 had yet to copy in the background."""
+    content = select_metadata(connection, UNCOPIED_INDEXES_NAME)
     return range(*msgspec.msgpack.decode(content, type=tuple[int, int])) if content else range(0)
-
-
-def update_uncopied_indexes(connection: sqlite3.Connection, indexes: range) -> None:
-    content = msgspec.msgpack.encode((indexes.start, indexes.stop))
-    update_metadata(connection, UNCOPIED_INDEXES_NAME, content)
-
-
-def register_excerpt(connection: sqlite3.Connection, uncopied_indexes: range) -> None:
-    """Store the metadata of a chain whose records before `uncopied_indexes.stop` are an excerpt."""
-    query = "SELECT record_index, record FROM records WHERE record_index < ? ORDER BY record_index"
-    rows = connection.execute(query, (uncopied_indexes.stop,))
-    kinds = {index: decode_header(encoded).kind for index, encoded in rows}
-    indexes = RetainedIndexes(
-        uncopied_indexes.stop,
-        tuple(index for index, kind in kinds.items() if kind == "validation"),
-        tuple(index for index, kind in kinds.items() if kind != "validation"),
-    )
-    update_metadata(connection, RETAINED_INDEXES_NAME, msgspec.msgpack.encode(indexes))
-    update_uncopied_indexes(connection, uncopied_indexes)
 
 
 def select_unlinked_entries(
@@ -153,6 +131,14 @@ def select_retained_indexes(connection: sqlite3.Connection) -> RetainedIndexes:
     return msgspec.msgpack.decode(content, type=RetainedIndexes) if content else RetainedIndexes()
 
 
+def list_retained_indexes(retained: RetainedEntries) -> RetainedIndexes:
+    return RetainedIndexes(
+        retained.prune_index,
+        tuple(index for index in retained.validations if index < retained.prune_index),
+        tuple(index for index in retained.others if index < retained.prune_index),
+    )
+
+
 def advance_retained_indexes(
     connection: sqlite3.Connection, indexes: RetainedIndexes, prune_index: int
 ) -> RetainedIndexes:
@@ -165,11 +151,8 @@ def advance_retained_indexes(
     retained = retained.add_entries(new_entries, prune_index)
     if retained.record_count != prune_index + 1:
         raise InvalidChainError(f"record {retained.record_count} is missing")
-    return RetainedIndexes(
-        prune_index,
-        (*indexes.validation_indexes, *retained.validations),
-        tuple(index for index in retained.others if index < prune_index),
-    )
+    added = list_retained_indexes(retained)
+    return added._replace(validation_indexes=indexes.validation_indexes + added.validation_indexes)
 
 
 def _create_chain(connection: sqlite3.Connection, entries: list[Entry]) -> StoredChain:

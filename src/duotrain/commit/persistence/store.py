@@ -5,17 +5,16 @@ updates memory only after its write succeeds, so a failed or abandoned call leav
 store. Other threads may read the confirmed entries at any time, because those never change.
 
 A corrupt database sets `damage` and ends the session. The next synchronization repairs it.
-Likewise, a read of an uncopied record ends the session, and the next one awaits the backfill.
 """
 
 import time
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator
 from contextlib import ExitStack, contextmanager, nullcontext, suppress
 from itertools import chain
 
 import msgspec
 
-from duotrain.commit.chain import Entry, StoredChain, create_entry, iterate_linked_entries
+from duotrain.commit.chain import Entry, StoredChain, check_link, create_entry, get_head_hash
 from duotrain.commit.errors import InvalidChainError, SessionError
 from duotrain.commit.persistence.database_errors import is_failed_fsync
 from duotrain.commit.persistence.disk import ServerDisk
@@ -32,7 +31,6 @@ class Store:
     """Owns `disk`, which it unlocks on `close` or when it refuses the directory."""
 
     retained: RetainedEntries
-    uncopied_indexes: range
     _pending: Entry | None
 
     def __init__(
@@ -49,7 +47,8 @@ class Store:
         self._server_index = server_index
         self._on_recovery = on_recovery
         self.damage: str | None = None
-        self.needs_full_check = self.is_run_ending = self._has_uncopied_read = False
+        self.needs_full_check = False
+        self.peer_confirmed_count = 0
         with ExitStack() as cleanup:
             cleanup.callback(disk.unlock)
             stored_chain = self._load_chain()
@@ -74,10 +73,6 @@ class Store:
     def prune_index(self) -> int:
         return self.retained.prune_index
 
-    @property
-    def needs_whole_chain(self) -> bool:
-        return self.is_run_ending or (self._has_uncopied_read and bool(self.uncopied_indexes))
-
     def get_head(self) -> Entry | None:
         """Return the newest confirmed entry."""
         return self.retained.head
@@ -92,9 +87,6 @@ class Store:
             raise IndexError(f"index {index} is not below confirmed_count {self.confirmed_count}")
         if entry := self.retained.find_entry(index):
             return entry
-        if index in self.uncopied_indexes:
-            self._has_uncopied_read = True
-            raise SessionError(f"Record {index} must first be copied from the other server.")
         if entries := self.read_entries(index, 1):
             return entries[0]
         raise self._create_damage_error()
@@ -102,8 +94,6 @@ class Store:
     def read_entries(self, start_index: int, count: int = READ_BATCH_ENTRY_COUNT) -> list[Entry]:
         """Return up to `count` confirmed entries. They end before one that has no intact copy."""
         stop_index = min(start_index + count, self.confirmed_count)
-        if (uncopied_indexes := self.uncopied_indexes) and start_index < uncopied_indexes.stop:
-            return list(filter(None, [self.retained.find_entry(start_index)]))
         if not 0 <= start_index < stop_index:
             return []
         entries = self._disk.database.read_entries(start_index, stop_index)
@@ -145,7 +135,7 @@ class Store:
 
     def _check_all_entries(self) -> None:
         """Read every record and validation payload, so that the synchronization repairs them."""
-        index = self.uncopied_indexes.stop if self.uncopied_indexes else 0
+        index = 0
         while self.damage is None and (entries := self.read_entries(index)):
             index += len(entries)
         for entry in self.retained.validations.values():
@@ -209,39 +199,40 @@ class Store:
             raise SessionError("A retained payload was removed and must be copied.")
         if not self.payloads.are_intact(entry.header.payload_digests.values()):
             raise SessionError(f"A payload of record {entry.header.index} is not staged.")
-        self.write_entries([entry], False, self.prune_index)
+        check_link(self.get_head(), entry)
+        self._write_entries([entry], self.retained.add_entries([entry], self.prune_index), False)
         self.payloads.mark_appended(entry.header.payload_digests.values())
         if is_confirmed:
             self.confirm_pending(True)
 
-    def write_entries(self, entries: Iterable[Entry], is_confirmed: bool, prune_index: int) -> None:
-        """Atomically replace what follows the confirmed head with `entries`, read twice."""
-        linked_entries = iterate_linked_entries(self.get_head(), entries)
-        retained = self.retained.add_entries(linked_entries, prune_index)
+    def add_spool(self, spool: RecordSpool, prune_index: int) -> RetainedEntries:
+        """Return the snapshot after `spool`, whose parent is the head, without storing it."""
+        prune_index = max(prune_index, self.prune_index)
+        return self.retained.add_entries(spool.iterate_retainable(prune_index), prune_index)
+
+    def write_entries(self, spool: RecordSpool, is_confirmed: bool, prune_index: int) -> None:
+        """Atomically replace what follows the confirmed head with the entries of `spool`."""
+        if spool.parent_hash != get_head_hash(self.get_head()):
+            raise InvalidChainError("the copied records do not follow the confirmed head")
+        self._write_entries(spool, self.add_spool(spool, prune_index), is_confirmed)
+
+    def _write_entries(
+        self, entries: Iterable[Entry], retained: RetainedEntries, is_confirmed: bool
+    ) -> None:
         if retained.head is not None:
             self.check_ownership(retained.head)
         with self._translate_write_errors():
             self._disk.database.write_records(
-                self.confirmed_count, entries, is_confirmed, retained.prune_index
+                self.confirmed_count,
+                entries,
+                is_confirmed,
+                retained.prune_index,
+                retained if is_confirmed else None,
             )
         if is_confirmed:
             self.retained = retained
         self._pending = None if is_confirmed else retained.head
         self._update_retention()
-
-    def write_partial_chain(self, spool: RecordSpool, prune_index: int) -> None:
-        """Atomically store a confirmed chain that begins with an excerpt, in an empty store."""
-        retained = self.retained.add_entries(spool, prune_index)
-        with self._translate_write_errors():
-            self._disk.database.write_partial_chain(spool, prune_index, spool.uncopied_indexes)
-        self.uncopied_indexes = spool.uncopied_indexes
-        self.retained, self._pending = retained, None
-        self._update_retention()
-
-    def write_backfill(self, entries: Sequence[Entry]) -> None:
-        """Store entries that have passed `check_backfill`, and whose payloads are durable."""
-        with self._translate_write_errors():
-            self.uncopied_indexes = self._disk.database.write_backfill(entries, self.prune_index)
 
     def confirm_pending(self, is_first: bool = False) -> None:
         """Note that both servers hold the pending record, if any.
@@ -312,7 +303,7 @@ class Store:
             return self._disk.database.load_chain()
 
     def _set_chain(self, stored_chain: StoredChain) -> None:
-        entries, confirmed_count, prune_index, self.uncopied_indexes = stored_chain
+        entries, confirmed_count, prune_index = stored_chain
         self._pending = next((e for e in entries if e.header.index >= confirmed_count), None)
         confirmed_entries = (entry for entry in entries if entry is not self._pending)
         self.retained = RetainedEntries().add_entries(confirmed_entries, prune_index)

@@ -106,7 +106,7 @@ class ChainReader:
         return confirmable if is_pending else self._store.get_head()
 
     async def read_entries(self, start_index: int, last: Entry) -> list[Entry]:
-        """Return a batch that ends by `last`, or [] until a repair or a backfill supplies it."""
+        """Return a batch that ends by `last`, or [] until a repair supplies it."""
         if start_index == last.header.index:
             return [last]
         count = min(last.header.index - start_index, READ_BATCH_ENTRY_COUNT)
@@ -137,8 +137,6 @@ class ChainWriter:
         """Repair any damage. The first `add_batch` with a prune_index lists the lost payloads."""
         store = self._store
         await self._submit(store.begin_synchronization)
-        if store.uncopied_indexes:
-            store.damage = f"{len(store.uncopied_indexes)} old records are missing"
         if store.damage is None:
             return
         if (index := await repair_chain(store, self._submit, fetch_entries)) is not None:
@@ -172,7 +170,7 @@ class ChainWriter:
             spool.append_entries(entries)
         if prune_index is None:
             return []
-        retained = store.retained.add_entries(spool, prune_index)
+        retained = store.add_spool(spool, prune_index)
         digests = retained.get_digests()
         if self._has_stored:
             digests -= store.retained.get_digests()

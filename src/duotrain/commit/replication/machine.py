@@ -32,7 +32,6 @@ class CommitMachine:
 
     Attributes:
         is_synchronized: The first synchronization of the session has finished.
-        has_backfill: Either server had uncopied records at the end of the newest synchronization.
         served_request_number: The newest SynchronizationRequest that has been completed.
         initial_head: The head after the first synchronization. It is equal on both servers.
     """
@@ -44,7 +43,7 @@ class CommitMachine:
         self._io = io
         self._store = store
         self._is_orchestrator = is_orchestrator
-        self.is_synchronized = self.has_backfill = False
+        self.is_synchronized = False
         self.served_request_number = 0
         self.initial_head: Entry | None = None
         self._request_number = 0
@@ -65,7 +64,7 @@ class CommitMachine:
             if self._proposal is not None:
                 await self._decide_commit(self._proposal)
             if self.served_request_number < self._request_number:
-                if self._decision is not None or (self.has_backfill and self._store.is_run_ending):
+                if self._decision is not None:
                     await self._synchronize_chains(None)
                 self.served_request_number = self._request_number
         elif self._proposal and self._decision and self._proposal.attempt == self._decision.attempt:
@@ -128,7 +127,6 @@ class CommitMachine:
             self._io, self._store, self._receive_delivery, self._is_orchestrator, self._mirror
         )
         await synchronization.merge_chains(own, peer)
-        self.has_backfill = synchronization.has_backfill
         self._decision = None
         if not self.is_synchronized:
             self.initial_head = self._store.get_head()

@@ -5,12 +5,11 @@ from typing import Annotated, Any, get_args
 
 import msgspec
 
-from duotrain.commit.record import HASH_SIZE_BYTES, RECORD_TAG_BYTES
+from duotrain.commit.record import RECORD_TAG_BYTES
 
 PrintableText = Annotated[str, msgspec.Meta(pattern=r"\A[^\x00-\x1f\x7f-\x9f]*\Z")]
 """Text that the receiver prints. A control character could forge a log line."""
 
-_Hash = Annotated[bytes, msgspec.Meta(max_length=HASH_SIZE_BYTES)]
 _Tag = Annotated[bytes, msgspec.Meta(min_length=RECORD_TAG_BYTES, max_length=RECORD_TAG_BYTES)]
 _UNPRINTABLE_PATTERN = re.compile(r"[\x00-\x1f\x7f-\x9f\ud800-\udfff]")
 
@@ -33,7 +32,6 @@ class ChainSummary(_Message, frozen=True):
         head_hash: Hash of the last of the `confirmed_count` confirmed records.
         pending_record: The encoded record after those, if its payloads are intact.
         refuses_pending: The pending record in the peer's summary lacks this server's tag.
-        needs_whole_chain: Both servers must have every record before this synchronization ends.
     """
 
     confirmed_count: int
@@ -42,7 +40,6 @@ class ChainSummary(_Message, frozen=True):
     pending_committed_at: float
     prune_index: int
     refuses_pending: bool = False
-    needs_whole_chain: bool = False
 
 
 class ChainTag(_Message, frozen=True):
@@ -53,20 +50,13 @@ class ChainTag(_Message, frozen=True):
 
 
 class ChainRecordsRequest(_Message, frozen=True):
-    """With a `checkpoint_index`, the reply may begin with an excerpt of the records before it."""
-
     start_index: int
-    checkpoint_index: int = 0
 
 
 class ChainRecords(_Message, frozen=True):
-    """The first `size_bytes` of the array are a MessagePack list of (record, committed_at).
-
-    The first `excerpt_count` of those are an excerpt, and the others are consecutive.
-    """
+    """The first `size_bytes` of the array are a MessagePack list of (record, committed_at)."""
 
     size_bytes: int
-    excerpt_count: Annotated[int, msgspec.Meta(ge=0)] = 0
 
 
 class ChainPayloadRequest(_Message, frozen=True):
@@ -81,35 +71,9 @@ class ChainPayload(_Message, frozen=True):
 
 
 class ChainSynchronized(_Message, frozen=True):
-    """The sender durably holds the chain up to `head_hash` and all its retained payloads.
-
-    If `needs_backfill`, that excludes the records that an excerpt replaced.
-    """
+    """The sender durably holds the chain up to `head_hash` and all its retained payloads."""
 
     head_hash: bytes
-    needs_backfill: bool = False
-
-
-class BackfillRecordsRequest(_Message, frozen=True):
-    """Requests the batch of records that ends before `stop_index`."""
-
-    stop_index: int
-
-
-class BackfillRecords(_Message, frozen=True):
-    """Encoded as ChainRecords. It ends before a record of which the sender has no intact copy."""
-
-    size_bytes: int
-
-
-class BackfillPayloadRequest(_Message, frozen=True):
-    digest: _Hash
-
-
-class BackfillPayload(_Message, frozen=True):
-    """Answers the oldest request. The array is the payload, if the sender has an intact copy."""
-
-    is_available: bool
 
 
 class ChainCommit(_Message, frozen=True):
@@ -142,9 +106,6 @@ class ChainFailure(_Message, frozen=True):
         escape_reason(self)
 
 
-BackfillMessage = (
-    BackfillRecordsRequest | BackfillRecords | BackfillPayloadRequest | BackfillPayload
-)
 LedgerMessage = (
     ChainSummary
     | ChainRecordsRequest
@@ -157,6 +118,5 @@ LedgerMessage = (
     | ChainAcknowledgement
     | ChainProbe
     | ChainFailure
-    | BackfillMessage
 )
 LEDGER_MESSAGE_TYPES: tuple[type[msgspec.Struct], ...] = get_args(LedgerMessage)

@@ -9,7 +9,6 @@ from typing import Any
 from duotrain.commit.errors import SessionError
 from duotrain.commit.persistence.payload_store import RecoveryCallback
 from duotrain.commit.persistence.store import Store
-from duotrain.commit.replication.backfill import Backfill
 from duotrain.commit.replication.commit_io import (
     Delivery,
     Event,
@@ -20,7 +19,6 @@ from duotrain.commit.replication.commit_io import (
 from duotrain.commit.replication.copier import Mirror
 from duotrain.commit.replication.machine import CommitMachine
 from duotrain.commit.replication.messages import (
-    BackfillMessage,
     ChainFailure,
     ChainProbe,
     ChainTag,
@@ -77,14 +75,12 @@ class Session:
         self.machine = CommitMachine(self, store, is_orchestrator, mirror)
         self._store = store
         self._mirror = mirror
-        self._backfill = Backfill(self, store, self._has_changed.set)
         self._tasks = [
             asyncio.create_task(self._fail_on_error(function))
             for function in (
                 self.machine.run_session,
                 self._check_records,
                 self._answer_probes,
-                self._backfill.serve_requests,
             )
         ]
 
@@ -106,9 +102,6 @@ class Session:
             case ChainProbe(number):
                 self._answered_probe_number = number
                 self._has_changed.set()
-            case _ if isinstance(message, BackfillMessage):
-                if not self._backfill.accept_delivery(Delivery(message, payload)):
-                    self.fail(SessionError(f"The peer sent too many {type(message).__name__}."))
             case _:
                 self.submit_event(Delivery(message, payload))
 
@@ -198,9 +191,6 @@ class Session:
     def report_recovery(self, action: str, detail: str) -> None:
         self._on_recovery(action, detail)
 
-    async def finish_backfill(self) -> None:
-        await self._backfill.copy_records()
-
     async def _answer_probes(self) -> None:
         def has_new_probe() -> bool:
             return self._peer_probe_number != number
@@ -214,9 +204,8 @@ class Session:
             self._send(ChainProbe(number, is_reply=True))
 
     async def _check_records(self) -> None:
-        """Copy the uncopied records, and then find corrupt ones while the peer still has them."""
+        """Find corrupt records while the peer still has them."""
         await self.wait_until(lambda: self.machine.is_synchronized)
-        await self.finish_backfill()
         await check_stored_records(partial(self.call_store, self._store.check_next_entries))
 
     async def _fail_on_error(self, function: Callable[[], Awaitable[None]]) -> None:

@@ -7,8 +7,7 @@ therefore leaves the old chain with all its payloads. A server that found its da
 rewrites it, from its own intact records and the peer's copies of the others. A server accepts only
 a chain whose last record has its own tag, so the peer cannot make it confirm what it never built.
 
-An emptied server receives only an excerpt of a long chain's old records. `backfill.py` copies them
-after the synchronization, or at its end if either server needs the whole chain.
+A server votes only after its synchronization, so each confirmed record has two complete chains.
 """
 
 from collections.abc import Awaitable, Callable
@@ -28,14 +27,14 @@ from duotrain.commit.errors import (
 )
 from duotrain.commit.persistence.spool import (
     RecordSpool,
-    decode_entries,
+    Row,
+    decode_rows,
     encode_entries,
     pad_to_words,
 )
 from duotrain.commit.persistence.store import Store
 from duotrain.commit.replication.commit_io import CommitIO, Delivery
 from duotrain.commit.replication.copier import Mirror, repair_chain
-from duotrain.commit.replication.excerpt import check_excerpt, select_excerpt
 from duotrain.commit.replication.messages import (
     ChainPayload,
     ChainPayloadRequest,
@@ -49,7 +48,7 @@ from duotrain.ring.types import Words
 
 RECORD_BATCH_SIZE_BYTES = 1 << 20
 PAYLOAD_WINDOW_COUNT = 16
-"""The most payloads that are requested and not yet stored, which bounds the memory of a copy."""
+"""The most payloads that are requested and not yet received, and that are stored at once."""
 
 Message = TypeVar("Message")
 
@@ -67,7 +66,6 @@ async def create_summary(io: CommitIO, store: Store, peer: ChainSummary | None) 
         head_hash=get_head_hash(store.get_head()),
         pending_record=None if pending is None else pending.encoded,
         pending_committed_at=0.0 if pending is None else pending.committed_at,
-        needs_whole_chain=store.needs_whole_chain,
         prune_index=store.prune_index,
         refuses_pending=bool(peer and peer.pending_record and store.is_forged(peer.pending_record)),
     )
@@ -90,10 +88,10 @@ class Synchronization:
         self._store = store
         self._receive_delivery = receive_delivery
         self._peer_head_hash: bytes | None = None
-        self.has_backfill = False
 
     async def merge_chains(self, own: ChainSummary, peer: ChainSummary) -> None:
         io, store = self._io, self._store
+        store.peer_confirmed_count = peer.confirmed_count
         if own.refuses_pending or peer.refuses_pending:
             own, peer = (msgspec.structs.replace(item, pending_record=None) for item in (own, peer))
         if own.pending_record and peer.pending_record and _is_conflicting(own, peer):
@@ -106,12 +104,9 @@ class Synchronization:
         await self._check_prefix(own, peer)
         with closing(store.create_spool(store.get_head())) as spool:
             await self._copy_chain(own, peer, spool)
-        if own.needs_whole_chain or peer.needs_whole_chain:
-            await io.finish_backfill()
 
-        head_hash, needs_backfill = get_head_hash(spool.head), bool(store.uncopied_indexes)
-        self.has_backfill |= needs_backfill
-        io.send_message(ChainSynchronized(head_hash, needs_backfill))
+        head_hash = get_head_hash(spool.head)
+        io.send_message(ChainSynchronized(head_hash))
         while self._peer_head_hash is None:
             if await self._serve_peer() is not None:
                 raise SessionError("The peer sent an unrequested message during synchronization.")
@@ -127,7 +122,7 @@ class Synchronization:
 
     async def _repair_chain(self) -> None:
         async def fetch_entries(index: int) -> list[Entry]:
-            return await self._fetch_standby_entries(index) or (await self._fetch_entries(index))[1]
+            return await self._fetch_standby_entries(index) or await self._fetch_entries(index)
 
         if (
             index := await repair_chain(self._store, self._io.call_store, fetch_entries)
@@ -146,14 +141,7 @@ class Synchronization:
 
     async def _check_prefix(self, own: ChainSummary, peer: ChainSummary) -> None:
         """On the server with the longer chain, halt if the peer confirmed a different record."""
-        uncopied_indexes = self._store.uncopied_indexes
-        if uncopied_indexes and peer.confirmed_count < uncopied_indexes.stop:
-            raise create_lost_record_error(uncopied_indexes[-1])
-        if peer.confirmed_count - 1 in uncopied_indexes:
-            child = await self._io.call_store(self._store.get_entry, peer.confirmed_count)
-            if child.header.parent_hash != peer.head_hash:
-                raise _create_fork_error(peer.confirmed_count - 1)
-        elif 0 < peer.confirmed_count <= own.confirmed_count:
+        if 0 < peer.confirmed_count <= own.confirmed_count:
             entry = await self._io.call_store(self._store.get_entry, peer.confirmed_count - 1)
             if entry.record_hash != peer.head_hash:
                 raise _create_fork_error(entry.header.index)
@@ -172,14 +160,8 @@ class Synchronization:
                 )
         confirmed_count = max(own.confirmed_count, peer.confirmed_count)
         prune_index = max(own.prune_index, peer.prune_index)
-        retained = await io.call_store(store.retained.add_entries, spool, prune_index)
-        uncopied_indexes = spool.uncopied_indexes or store.uncopied_indexes
-        required_entries = [
-            entry
-            for entry in retained.list_entries()
-            if entry.header.kind != "validation" or entry.header.index not in uncopied_indexes
-        ]
-        entries_by_digest = find_retained_digests(required_entries, prune_index)
+        retained = await io.call_store(store.add_spool, spool, prune_index)
+        entries_by_digest = find_retained_digests(retained.list_entries(), prune_index)
         if prune_index > own.prune_index:  # Pruning elsewhere would leave no complete replay.
             checkpoint = retained.find_entry(prune_index)
             if checkpoint is None or checkpoint.header.kind != "checkpoint":
@@ -210,38 +192,37 @@ class Synchronization:
             await io.call_store(store.confirm_pending, True)
 
     async def _fetch_chain(self, own: ChainSummary, peer: ChainSummary, spool: RecordSpool) -> None:
-        def append_entries(excerpt: list[Entry], entries: list[Entry]) -> None:
-            if excerpt:
-                check_excerpt(self._store, excerpt, peer.prune_index)
-                spool.append_excerpt(excerpt)
-            spool.append_entries(entries)
-
-        needs_whole_chain = own.needs_whole_chain or peer.needs_whole_chain
-        while (index := spool.next_index) < peer.confirmed_count:
-            checkpoint_index = 0 if index or needs_whole_chain else peer.prune_index
-            excerpt, entries = await self._fetch_entries(index, checkpoint_index)
-            await self._io.call_store(append_entries, excerpt, entries)
+        if spool.next_index < peer.confirmed_count:
+            self._io.send_message(ChainRecordsRequest(spool.next_index))
+        while spool.next_index < peer.confirmed_count:
+            rows = await self._receive_rows(spool.next_index)
+            if (next_index := spool.next_index + len(rows)) < peer.confirmed_count:
+                self._io.send_message(ChainRecordsRequest(next_index))  # Read during the append.
+            await self._io.call_store(spool.append_rows, rows)
         for summary in (own, peer):
             if summary.pending_record is not None:
                 pending = create_entry(summary.pending_record, summary.pending_committed_at)
                 if pending.header.index == spool.next_index:
                     await self._io.call_store(spool.append_entries, [pending])
 
-    async def _fetch_entries(
-        self, start_index: int, checkpoint_index: int = 0
-    ) -> tuple[list[Entry], list[Entry]]:
-        """Return the excerpt before `checkpoint_index`, if any, and at least one more entry."""
-        self._io.send_message(ChainRecordsRequest(start_index, checkpoint_index))
+    async def _fetch_entries(self, start_index: int) -> list[Entry]:
+        self._io.send_message(ChainRecordsRequest(start_index))
+        try:
+            return [create_entry(*row) for row in await self._receive_rows(start_index)]
+        except InvalidChainError as error:
+            raise create_invalid_chain_error(error) from error
+
+    async def _receive_rows(self, start_index: int) -> list[Row]:
+        """Return the reply to a ChainRecordsRequest, which has at least one record."""
         message, payload = await self._receive_reply(ChainRecords)
         try:
-            entries = decode_entries(payload.tobytes()[: message.size_bytes])
-        except (InvalidChainError, msgspec.DecodeError) as error:
+            rows = decode_rows(payload.tobytes()[: message.size_bytes])
+        except msgspec.DecodeError as error:
             raise create_invalid_chain_error(error) from error
-        excerpt = entries[: message.excerpt_count if checkpoint_index else 0]
-        if len(entries) == len(excerpt):
+        if not rows:
             await self._io.probe_peer()
-            raise create_lost_record_error(excerpt[-1].header.index + 1 if excerpt else start_index)
-        return excerpt, entries[len(excerpt) :]
+            raise create_lost_record_error(start_index)
+        return rows
 
     async def _fetch_payloads(
         self, entries_by_digest: dict[bytes, Entry], confirmed_count: int
@@ -252,6 +233,7 @@ class Synchronization:
         missing_digests.sort(key=lambda item: entries_by_digest[item].header.kind != "checkpoint")
         unrequested_digests = iter(missing_digests)
         requested_digests: set[bytes] = set()
+        validation_payloads: dict[bytes, Words] = {}
         for _ in missing_digests:
             free_count = PAYLOAD_WINDOW_COUNT - len(requested_digests)
             for digest in islice(unrequested_digests, free_count):
@@ -274,18 +256,22 @@ class Synchronization:
             if copy is None:
                 await io.probe_peer()
                 raise create_lost_payload_error(message.digest, index)
-            await io.call_store(store.payloads.import_payload, message.digest, copy)
+            if entries_by_digest[message.digest].header.kind != "validation":
+                await io.call_store(store.payloads.import_payload, message.digest, copy)
+                continue
+            validation_payloads[message.digest] = copy  # A long run has thousands, all small.
+            if len(validation_payloads) == PAYLOAD_WINDOW_COUNT:
+                await io.call_store(store.payloads.import_payloads, validation_payloads)
+                validation_payloads = {}
+        if validation_payloads:
+            await io.call_store(store.payloads.import_payloads, validation_payloads)
         if missing_digests:
             io.report_recovery("copy_payloads", f"copied {len(missing_digests)} payloads")
 
     async def _write_chain(self, spool: RecordSpool, is_confirmed: bool, prune_index: int) -> None:
         io, store = self._io, self._store
         pending = store.get_pending()
-        if spool.uncopied_indexes:
-            await io.call_store(store.write_partial_chain, spool, prune_index)
-            detail = f"copying {len(spool.uncopied_indexes)} old records in the background"
-            io.report_recovery("begin_backfill", detail)
-        elif spool.entry_count or pending is not None or prune_index > store.prune_index:
+        if spool.entry_count or pending is not None or prune_index > store.prune_index:
             await io.call_store(store.write_entries, spool, is_confirmed, prune_index)
         if pending is not None and pending.record_hash != spool.first_hash:
             io.report_recovery(
@@ -303,41 +289,31 @@ class Synchronization:
         """Handle the next message of the peer's own procedure, or return any other message."""
         delivery = await self._receive_delivery()
         match delivery.message:
-            case ChainRecordsRequest() as request:
-                batch, excerpt_count = await self._io.call_store(self._read_batch, request)
-                if len(batch) == excerpt_count:
-                    index = batch[-1].header.index + 1 if batch else request.start_index
-                    batch += await self._fetch_standby_entries(index)
-                encoded = encode_entries(batch)
-                reply = ChainRecords(len(encoded), excerpt_count)
-                self._io.send_message(reply, pad_to_words(encoded))
+            case ChainRecordsRequest(start_index):
+                batch = await self._io.call_store(self._read_batch, start_index)
+                encoded = encode_entries(batch or await self._fetch_standby_entries(start_index))
+                self._io.send_message(ChainRecords(len(encoded)), pad_to_words(encoded))
             case ChainPayloadRequest(digest):
                 payload = await self._io.call_store(self._store.payloads.read_payload, digest)
                 if payload is None:
                     payload = await self._fetch_standby_payload(digest)
                 arrays = () if payload is None else (payload,)
                 self._io.send_message(ChainPayload(digest, payload is not None), *arrays)
-            case ChainSynchronized(head_hash, needs_backfill):
+            case ChainSynchronized(head_hash):
                 self._peer_head_hash = head_hash
-                self.has_backfill |= needs_backfill
             case _:
                 return delivery
         return None
 
-    def _read_batch(self, request: ChainRecordsRequest) -> tuple[list[Entry], int]:
-        """Return any excerpt and up to RECORD_BATCH_SIZE_BYTES after it, and the excerpt's length.
-
-        Old records that fit in one batch are sent at once, so a short chain needs no backfill.
-        """
-        excerpt = select_excerpt(self._store, request.checkpoint_index, RECORD_BATCH_SIZE_BYTES)
-        start_index = excerpt[-1].header.index + 1 if excerpt else request.start_index
-        batch, size_bytes = list(excerpt), 0
+    def _read_batch(self, start_index: int) -> list[Entry]:
+        """Return up to RECORD_BATCH_SIZE_BYTES of intact entries."""
+        batch, size_bytes = [], 0
         for entry in self._store.iterate_intact_entries(start_index):
             batch.append(entry)
             size_bytes += len(entry.encoded)
             if size_bytes >= RECORD_BATCH_SIZE_BYTES:
                 break
-        return batch, len(excerpt)
+        return batch
 
 
 def _is_conflicting(own: ChainSummary, peer: ChainSummary) -> bool:

@@ -177,8 +177,7 @@ class LogSender:
     def _request_repair(self) -> None:
         """The next session copies what is corrupt. One that has committed nothing may be at it."""
         ledger = self._ledger
-        is_new = self._repair_record_count != ledger.record_count
-        if is_new and not ledger.get_uncopied_record_count():
+        if self._repair_record_count != ledger.record_count:
             self._repair_record_count = ledger.record_count
             ledger.close_session()
 
