@@ -1,5 +1,7 @@
 # An emptied server copies old records in the background
 
+The background copy was [removed](bugs/backfill-loses-confirmed-steps.md) after 0c1e8b0.
+
 ## Problem
 
 A server with an empty disk copied and verified the whole chain before its first vote ([long chains](long-chains.md)).

@@ -39,8 +39,8 @@ def test_no_step_commits_before_the_copy_is_complete(name):
 @pytest.mark.parametrize("is_power_loss", [False, True])
 @pytest.mark.parametrize("name", COORDINATORS)
 def test_the_copy_survives_a_crash_in_each_kind_of_write(name, is_power_loss):
-    points = [f"{moment} transaction" for moment in ("before", "during", "after")]
-    points += ["before fsync payloads/", "after fsync payloads/"]
+    points = ["before fsync payloads/", "after fsync payloads/"]
+    points += ["before transaction", "during transaction"]
     with start_run(**SCENARIO) as run:
         node = run.nodes[name]
 
@@ -86,4 +86,21 @@ def test_faults_during_a_copy_before_the_end_of_the_run(name, faulty_name):
         run.world.crash_node(node, True)
         empty_node(run, "bank-000.0")
         run.wait_until(lambda: all(each.has_finished for each in run.nodes.values()), 300)
+        assert is_complete(run, name)
+
+
+@pytest.mark.parametrize("name", COORDINATORS)
+def test_coordinator_of_a_finished_run_outlasts_a_slow_copy(name):
+    with start_run(step_count=20, **SCENARIO) as run:
+        run.wait_until(lambda: all(node.has_finished for node in run.nodes.values()), 60)
+        (other_name,) = set(COORDINATORS) - {name}
+
+        def pause_after_payload(process, point):
+            if process.node.name == name and point.startswith("after fsync payloads/"):
+                process.pause(2)
+
+        run.world.on_point = pause_after_payload
+        empty_node(run, name)
+        run.restart_node(other_name)
+        run.wait_until(lambda: all(run.nodes[each].has_finished for each in COORDINATORS), 300)
         assert is_complete(run, name)

@@ -233,6 +233,11 @@ class Ledger:
     def record_count(self) -> int:
         return self._store.confirmed_count
 
+    @property
+    def is_synchronizing(self) -> bool:
+        """Whether the newest session has yet to make both chains complete."""
+        return self._session is not None and not self._session.machine.is_synchronized
+
     def get_uncopied_record_count(self) -> int:
         """Return how many of the other server's confirmed records this one has yet to store."""
         return max(0, self._store.peer_confirmed_count - self.record_count)

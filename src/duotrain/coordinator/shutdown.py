@@ -3,7 +3,8 @@
 The orchestrator stores the end and tells the helper, and each coordinator tells its workers. They
 store it and acknowledge. A server process that has not acknowledged, or a spare replica, is awaited
 for rejoin_timeout_seconds, because it may have exited or be gone for good. Any other wait ends
-after linger_seconds without progress, because the awaited node has probably exited.
+after linger_seconds without progress, because the awaited node has probably exited. The other
+server counts as progress while it copies the chain.
 
 A release without a bank omits the validation. Only the orchestrator stores that end, so it alone
 decides after a restart: the run continues if every party connects, and otherwise stays ended.
@@ -276,7 +277,10 @@ class Shutdown:
         has_progressed, self._has_progressed = self._has_progressed, False
         if has_progressed or self._pending.keys or not self.has_ended:
             return True
-        return not self._is_orchestrator and self._peer.is_connected and not self._has_peer_message
+        is_awaited = self._ledger.is_synchronizing or not (
+            self._is_orchestrator or self._has_peer_message
+        )
+        return self._peer.is_connected and is_awaited
 
     def _get_awaited_names(self) -> list[str]:
         consortium, names = self._options.consortium, self._workers.get_unfinished_names()

@@ -114,13 +114,14 @@ async def test_a_record_that_does_not_link_stores_nothing(pair, monkeypatch, ind
     encode_entries = synchronization.encode_entries
     forged = create_entry(encode_record(add_tags(replace(records[index], row_counts=(9, 9)))), 0.0)
     empty_server(pair, 1)
-    with monkeypatch.context() as patches, pytest.raises(SessionError, match="invalid chain"):
+    with monkeypatch.context() as patches:
         patches.setattr(
             synchronization,
             "encode_entries",
             lambda batch: encode_entries(forged if e.header.index == index else e for e in batch),
         )
-        await pair.restart()
+        with pytest.raises(SessionError, match="invalid chain"):
+            await pair.restart()
     assert pair.ledgers[1].record_count == 0
     await pair.connect()
     check_whole_chains(pair, records)
