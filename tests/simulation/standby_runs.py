@@ -64,6 +64,20 @@ class StandbyRun(scripted.ScriptedRun):
         roles = {node.name: failover._roles.role for node, failover in self._list_failovers()}
         return {name for name, role in roles.items() if role.candidate_record_count is not None}
 
+    def count_records(self, name):
+        return dict(self._list_failovers())[self.nodes[name]]._ledger.record_count
+
+    def record_exits(self):
+        """Return a map that gets the error of each node that exits, which then stays stopped."""
+        errors = {}
+
+        def record_exit(node, error):
+            errors[node.name] = str(error)
+            self.stop_node(node.name)
+
+        self.world._handle_exit = record_exit
+        return errors
+
     def has_replica_link(self, name):
         return dict(self._list_failovers())[self.nodes[name]]._link is not None
 

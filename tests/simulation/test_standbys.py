@@ -425,11 +425,7 @@ def test_takeovers_at_both_servers_keep_the_final_plan(is_admitted_later):
 def test_failed_range_check_ends_the_standbys_and_stays_in_their_directories():
     with start_run() as run:
         begin_training(run)
-        errors, silo = {}, run.world.silos[0].process
-
-        def record_exit(node, error):
-            errors[node.name] = str(error)
-            run.stop_node(node.name)
+        errors, silo = run.record_exits(), run.world.silos[0].process
 
         def report_failure():
             for connection in list(silo.connections):
@@ -440,7 +436,6 @@ def test_failed_range_check_ends_the_standbys_and_stays_in_their_directories():
                         )
                     )
 
-        run.world._handle_exit = record_exit
         silo.call_soon(report_failure)
         run.wait_until(lambda: errors.keys() == run.nodes.keys())
         for node in run.world.coordinators:

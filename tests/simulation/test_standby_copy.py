@@ -1,0 +1,173 @@
+"""The copy between a server's two coordinators: its end, its repairs and its bounds."""
+
+import asyncio
+from unittest import mock
+
+import pytest
+from msgspec.structs import replace
+
+from duotrain.commit.record import encode_record, hash_encoded_record
+from duotrain.commit.replication.copier import ChainWriter
+from duotrain.coordinator.standby.log_sender import LogSender
+from duotrain.runtime.failed_checks import FAILED_CHECK_FILE_NAME
+from simulation.disk_image import CORRUPT_CONTENT, DiskImage
+from simulation.scenario import SERVER_NAMES
+from simulation.standby_runs import start_run
+from simulation.stored_chain import DATABASE_PATH, get_payload_path
+from simulation.test_standbys import STANDBY_NAMES, begin_training, each_server, get_other_name
+from simulation.world import Node
+
+each_damage = pytest.mark.parametrize("damage", ["setup payload", "old record", "recent record"])
+
+
+def damage_disk(run, name, damage):
+    """The node must be stopped."""
+    records, image = run.world.checker.reported_records, run.nodes[name].image
+    if damage == "setup payload":
+        image.write_file(get_payload_path(records[0].payload_digests["released"]), CORRUPT_CONTENT)
+        return
+    encoded = encode_record(records[2 if damage == "old record" else -4])
+    row, content = encoded + hash_encoded_record(encoded), image.read_file(DATABASE_PATH)
+    assert row in content
+    image.write_file(DATABASE_PATH, content.replace(row, row[:-4] + b"\xff" * 4), is_database=True)
+
+
+def is_complete(run, name):
+    return run.world.checker.is_complete(run.nodes[name].get_image())
+
+
+def stop_training(run):
+    """Return the function that resumes it. Each server's two chains are equal meanwhile."""
+    begin_training(run)
+    run.advance_by(25, timeout_seconds=30)
+    resume_worker = run.lose_node("helper/worker-0", "pause")
+    run.expect_stall(0.5)
+    return resume_worker
+
+
+@each_damage
+@each_server
+def test_intact_standby_repairs_its_coordinator_and_the_emptied_other_server(name, damage):
+    with start_run(step_count=40, standby_names=(name,)) as run:
+        resume_worker = stop_training(run)
+        for node in run.world.coordinators:
+            run.lose_node(node.name, "kill")
+        damage_disk(run, name, damage)
+        run.nodes[get_other_name(name)].image = DiskImage()
+        for node in run.world.coordinators:
+            run.restart_node(node.name)
+        resume_worker()
+        run.check_models()
+        assert is_complete(run, get_other_name(name))
+
+
+@each_damage
+def test_standby_repairs_its_own_disk(damage):
+    with start_run() as run:
+        stop_training(run)
+        run.lose_node("helper.1", "kill")
+        damage_disk(run, "helper.1", damage)
+        run.restart_node("helper.1")
+        run.wait_until(lambda: is_complete(run, "helper.1"))
+        assert not [line for line in run.world.trace if "set_aside_chain" in line]
+
+
+def test_corrupt_payload_at_the_active_coordinator_is_repaired_for_a_new_standby():
+    with start_run() as run:
+        begin_training(run)
+        run.advance_by(10)  # The setup's payload leaves the cache.
+        digest = run.world.checker.reported_records[0].payload_digests["released"]
+        run.nodes["helper"].process.disk.corrupt_file(get_payload_path(digest))
+        run.replace_disk("helper.1", DiskImage())
+        run.wait_for_standbys("helper.1")
+
+
+def test_active_coordinator_waits_at_the_end_for_a_standby_that_is_catching_up():
+    """The copy outlasts --linger."""
+    send_snapshot = LogSender._send_snapshot
+
+    async def send_slowly(sender, *arguments):
+        await asyncio.sleep(25)
+        return await send_snapshot(sender, *arguments)
+
+    with start_run(step_count=12, standby_names=("helper",)) as run:
+        run.lose_node("helper.1", "kill")
+        run.advance_by(3)
+        with mock.patch.object(LogSender, "_send_snapshot", send_slowly):
+            run.restart_node("helper.1")
+            run.wait_until(lambda: run.nodes["helper.1"].has_finished, 120)
+        assert run.step == 12
+        assert is_complete(run, "helper.1")
+
+
+def test_commits_wait_only_for_records_after_those_that_the_standby_has_stored():
+    """Training replaces the state payload during each round of the copy."""
+    send_snapshot, add_batch, lags = LogSender._send_snapshot, ChainWriter.add_batch, []
+
+    async def delay_round(writer, encoded, prune_index):
+        if prune_index is not None and not lags:
+            await asyncio.sleep(0.5)
+        return await add_batch(writer, encoded, prune_index)
+
+    async def record_lag(sender, *arguments):
+        if sender._is_synchronous:
+            lags.append(sender._ledger.record_count - run.count_records("helper.1"))
+        return await send_snapshot(sender, *arguments)
+
+    with start_run(standby_names=("helper",)) as run:
+        run.lose_node("helper.1", "kill")
+        run.advance_by(40, timeout_seconds=30)
+        with (
+            mock.patch.object(LogSender, "_send_snapshot", record_lag),
+            mock.patch.object(ChainWriter, "add_batch", delay_round),
+        ):
+            run.restart_node("helper.1")
+            run.wait_for_standbys("helper.1")
+        assert max(lags) < 20
+
+
+def test_standby_removes_the_payloads_of_aborted_attempts():
+    def count_payloads(name):
+        return sum(path.startswith("payloads/") for path in run.nodes[name].get_image().files)
+
+    async def wait_forever(ledger, record):
+        await asyncio.Event().wait()
+
+    with start_run() as run:
+        begin_training(run)
+        for _ in range(6):
+            with mock.patch("duotrain.commit.ledger.Ledger.add_tags", wait_forever):
+                run.run_for(0.5)
+                run.restart_node("bank-001.0")
+        run.lose_node("bank-001.0", "kill")
+        run.run_for(0.5)
+        for name in SERVER_NAMES:
+            assert count_payloads(f"{name}.1") <= count_payloads(name) + 3
+
+
+def test_failed_check_at_the_lower_ranked_coordinator_ends_the_run():
+    with start_run() as run:
+        stop_training(run)
+        errors = run.record_exits()
+        for node in run.world.coordinators:
+            run.lose_node(node.name, "kill")
+        for name in STANDBY_NAMES:  # A corrupt file counts as a failure.
+            run.nodes[name].image.write_file(FAILED_CHECK_FILE_NAME, CORRUPT_CONTENT)
+        for name in run.nodes:
+            run.restart_node(name)
+        run.wait_until(lambda: errors.keys() >= set(SERVER_NAMES))
+        assert all("clear-failure" in errors[name] for name in SERVER_NAMES)
+
+
+def test_second_copy_of_a_standby_is_refused():
+    with start_run() as run:
+        begin_training(run)
+        copy = Node("helper.1 copy", "helper", 1, replica_index=1)
+        world, consortium = run.world, run.world.consortium
+        helper = replace(consortium.helper, standby=consortium.helper.standby._replace(host="copy"))
+        world.consortium = replace(consortium, helper=helper)
+        world.start_node(copy)
+        run.run_for(5)
+        assert not [line for line in run.world.trace if "lose_replica" in line]
+        run.lose_node("helper")
+        run.advance_by(3)
