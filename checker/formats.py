@@ -35,6 +35,10 @@ METADATA_TYPES = {
 CHECKED_FILE_TYPES = {
     "deferred-plans.v1": list[tuple[int, list[int], list[int]]],
     "pending-nodes.v1": list[tuple[Name, int]],
+    "owner.v1": dict[
+        Literal["party", "role", "replica_index", "consortium_path", "identity_path"],
+        Annotated[str, msgspec.Meta(max_length=1024)] | int,
+    ],
 }
 # A power loss can leave zeros, or a partial line to which the next one is appended.
 FINGERPRINT_LINE = re.compile(rb"[0-9a-f]{0,64}")

@@ -30,10 +30,10 @@ TEXT_FILE = re.compile(
 )
 BINARY_FILE = re.compile(
     r"chain\.sqlite(-wal|-shm)?|(finished|deferred-plans|pending-nodes)\.v1|state\.lock"
-    r"|module-fingerprint|(term|standby|final-plan)\.v1"
+    r"|module-fingerprint|(term|standby|final-plan|owner)\.v1"
 )
 SILO_FILE = re.compile(
-    r"(head|snapshot-\d+|table-digest|finished|deferred-plans)\.v1|state\.lock|cache"
+    r"(head|snapshot-\d+|table-digest|finished|deferred-plans|owner)\.v1|state\.lock|cache"
     r"|(profile|result|bank-metrics)\.json|(release|own-metrics|orchestrator-vote|helper-vote)\.v1"
     r"|continuation\.safetensors"
     r"|model(-before-rewind(-\d+){1,2})?\.safetensors|validation(-before-rewind)?\.jsonl"

@@ -163,6 +163,7 @@ time, and [docs/](../docs) describes the product. [bugs/](bugs) has one entry pe
 ## Verification and audit
 
 - [The verification run](verification-run.md)
+- [Keeping every verdict of a verification](stored-verdicts.md)
 - [Evidence files](evidence-files.md)
 - [Signed evidence, and the audit of a model file](signed-evidence.md)
 

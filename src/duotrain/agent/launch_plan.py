@@ -28,7 +28,11 @@ from duotrain.config.consortium import (
 from duotrain.errors import ConfigError, DuotrainError
 from duotrain.storage.atomic_file import PRIVATE_DIRECTORY_MODE, create_directory, open_replacement
 from duotrain.system.resources import read_memory_limits
-from duotrain.verification.result import VERIFY_OPTION, get_verification_directory, remove_result
+from duotrain.verification.result import (
+    VERIFY_OPTION,
+    get_verification_directory,
+    request_repetition,
+)
 
 CACHE_DIRECTORY_NAME = "cache"
 AMENDED_LINGER_SECONDS = 60
@@ -82,7 +86,7 @@ def write_run_inputs(settings: Settings, run: Run, job: str, assessment: Assessm
     files = get_run_files(state_directory, run.id)
     _add_silo_inputs(settings, get_run_files(state_directory, verified_id or run.id), assessment)
     if verified_id and not files.job_path.exists():  # An earlier verification's result would stand.
-        remove_result(get_run_files(state_directory, verified_id).path / SILO)
+        request_repetition(get_run_files(state_directory, verified_id).path / SILO)
     write_json_file(files.revision_path, run.revision)
     with open_replacement(files.job_path) as file:
         file.write(job.encode())

@@ -26,6 +26,7 @@ CheckName = Literal[
     "directory", "chain", "payload", "agreement", "silo_head", "randomness", "model",
     "signature", "verification",
 ]  # fmt: skip
+NO_RECORD_TEXT = "has seed fingerprints but no record"
 
 
 class Finding(msgspec.Struct, frozen=True):
@@ -52,6 +53,7 @@ class NodeEvidence:
         job_hash, run_id: Known only for a directory. A file has them in `statement`.
         statement: The fields of `audit.statement.Statement`. Empty before version 4.
         signed_hash: What `signatures` must cover, if the evidence comes from a file.
+        party: That of the statement, for the audit of the logs. Empty if it is unknown.
     """
 
     name: str
@@ -71,6 +73,7 @@ class NodeEvidence:
     statement: dict[str, Any] = field(default_factory=dict)
     signatures: list[bytes] = field(default_factory=list)
     signed_hash: bytes = b""
+    party: str = ""
 
 
 def remove_duplicate_paths(paths: Iterable[Path]) -> list[Path]:
@@ -115,7 +118,7 @@ def collect_evidence(state_directories: Iterable[Path]) -> list[NodeEvidence]:
         # Only coordinators and silos create seeds.
         if len(node.fingerprints) and not node.findings and _lacks_records(directory, node):
             message = (
-                f"{directory} has seed fingerprints but no record in {DATABASE_FILE_NAME} or "
+                f"{directory} {NO_RECORD_TEXT} in {DATABASE_FILE_NAME} or "
                 f"{HEAD_FILE_NAME}; start its node and the servers so that it catches up"
             )
             node.findings.append(Finding("directory", message))
@@ -126,7 +129,8 @@ def reduce_to_head(chain: StoredChain, node: NodeEvidence) -> None:
     """Like a silo, a standby may lag. Its chain is no substitute for the other server's."""
     node.chain = None
     for entry in chain.entries[: chain.confirmed_count][-1:]:
-        node.silo_head = SiloHead(entry.header.index, entry.header.step, entry.record_hash)
+        header, rewind_count = entry.header, decode_record(entry.encoded).rewind_count
+        node.silo_head = SiloHead(header.index, header.step, entry.record_hash, rewind_count)
         node.setup_hash = chain.entries[0].record_hash
 
 

@@ -1,7 +1,6 @@
 """Checks the nodes' evidence against the promises that leave some on disk (P1, P2 and P4)."""
 
 import dataclasses
-import functools
 from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence
 from itertools import combinations
@@ -19,7 +18,10 @@ _Server = tuple[NodeEvidence, StoredChain]
 
 
 class AuditResult(msgspec.Struct):
-    """The findings, and how much evidence was checked. Two chains are needed for "agreement"."""
+    """The findings, and how much evidence was checked.
+
+    `chain_count` counts a server's two coordinators once. It must be 2 for "agreement".
+    """
 
     findings: list[Finding] = []
     chain_count: int = 0
@@ -54,10 +56,10 @@ def audit_evidence(nodes: Sequence[NodeEvidence]) -> AuditResult:
     nodes = _remove_repeated_evidence(nodes)
     servers = [(node, node.chain) for node in nodes if node.chain is not None]
     silos = [node for node in nodes if node.silo_head is not None]
-    compared_silos = [node for node in silos if not _has_newer_head(node, servers)]
+    compared_silos = [node for node in silos if not has_newer_head(node, servers)]
     result = AuditResult(
         findings=own_findings,
-        chain_count=len(servers),
+        chain_count=len({node.party or id(node) for node, _ in servers}),
         payload_count=sum(node.payload_count for node in nodes),
         silo_head_count=len(compared_silos),
         newer_head_count=len(silos) - len(compared_silos),
@@ -77,33 +79,48 @@ def audit_evidence(nodes: Sequence[NodeEvidence]) -> AuditResult:
 
 
 def _remove_repeated_evidence(nodes: Sequence[NodeEvidence]) -> list[NodeEvidence]:
-    """Of a directory's earlier evidence, keep only what its later evidence has lost."""
+    """Of a directory's earlier evidence, keep only what its later evidence has lost.
+
+    A party may restore one directory from another, so the start of their fingerprint logs counts
+    once. `directory_id` is unique only within a party.
+    """
     remainders: dict[int, NodeEvidence] = {}
-    later_by_directory: dict[str, list[NodeEvidence]] = {}
+    later_by_party: dict[str, list[NodeEvidence]] = {}
+    chains = [hashes for node in nodes if (hashes := _list_record_hashes(node))]
     for node in sorted(nodes, key=lambda item: (item.directory is None, -item.collected_at)):
-        later_nodes = later_by_directory.setdefault(node.directory_id, [])
-        remainders[id(node)] = functools.reduce(_subtract_evidence, later_nodes, node)
+        remainder, repeated_count = node, 0
+        later_nodes = later_by_party.setdefault(node.party or node.directory_id, [])
+        for later in later_nodes:
+            repeated_count = max(repeated_count, _count_common_fingerprints(node, later))
+            if later.directory_id == node.directory_id:
+                remainder = _subtract_evidence(remainder, later, chains)
+        fingerprints = node.fingerprints[repeated_count:]
+        remainders[id(node)] = dataclasses.replace(remainder, fingerprints=fingerprints)
         if node.directory_id:
             later_nodes.append(node)
     return [remainders[id(node)] for node in nodes]
 
 
-def _subtract_evidence(earlier: NodeEvidence, later: NodeEvidence) -> NodeEvidence:
+def _count_common_fingerprints(node: NodeEvidence, other: NodeEvidence) -> int:
+    """Return the length of the common start of the two logs."""
+    count = min(len(node.fingerprints), len(other.fingerprints))
+    differs = (node.fingerprints[:count] != other.fingerprints[:count]).any(axis=1)
+    return int(differs.argmax()) if differs.any() else count
+
+
+def _subtract_evidence(
+    earlier: NodeEvidence, later: NodeEvidence, chains: Sequence[list[bytes]]
+) -> NodeEvidence:
+    """A higher index does not replace a head at whose index `chains` have only other records."""
     hashes, head, later_head = _list_record_hashes(earlier), earlier.silo_head, later.silo_head
     has_chain = hashes == _list_record_hashes(later)[: len(hashes)]
-    has_head = (
-        head
-        and later_head
-        and (head.record_hash == later_head.record_hash or head.index < later_head.index)
-    )
-    is_repeated = np.isin(earlier.fingerprints[:, 0], later.fingerprints[:, 0])
-    return dataclasses.replace(
-        earlier,
-        silo_head=None if has_head else head,
-        chain=None if has_chain else earlier.chain,
-        payload_count=0,
-        fingerprints=earlier.fingerprints[~is_repeated],
-    )
+    if head and later_head:
+        logged_hashes = {chain[head.index] for chain in chains if 0 <= head.index < len(chain)}
+        is_discarded = bool(logged_hashes) and head.record_hash not in logged_hashes
+        is_earlier = head.index < later_head.index and not is_discarded
+        head = None if is_earlier or head.record_hash == later_head.record_hash else head
+    chain = None if has_chain else earlier.chain
+    return dataclasses.replace(earlier, silo_head=head, chain=chain, payload_count=0)
 
 
 def _list_record_hashes(node: NodeEvidence) -> list[bytes]:
@@ -127,7 +144,8 @@ def _has_advanced_since(server: NodeEvidence, other: NodeEvidence) -> bool:
     return server.is_running and server.collected_at < other.head_time
 
 
-def _has_newer_head(silo: NodeEvidence, servers: list[_Server]) -> bool:
+def has_newer_head(silo: NodeEvidence, servers: list[_Server]) -> bool:
+    """Return whether the silo's head has committed since every server's chain was read."""
     head_index = silo.silo_head.index if silo.silo_head else -1
     return bool(servers) and all(
         0 < len(chain.entries) <= head_index

@@ -7,13 +7,13 @@ from pathlib import Path
 
 import msgspec
 
-from duotrain.config.job_file import get_job_hash
 from duotrain.errors import ConfigError, DuotrainError
 from duotrain.inference.export import encode_onnx_model
 from duotrain.inspection.formatting import format_model_step
-from duotrain.model_file import MODEL_FILE_NAME, Model, compute_model_digest, read_model
+from duotrain.model_file import MODEL_FILE_NAME, compute_model_digest, read_model
 from duotrain.silo.state_files.release_store import read_export_hash, read_verified_result
 from duotrain.storage.state_directory import translate_os_errors
+from duotrain.verification.comparison import compute_scoring_digest
 
 SHORT_HASH_LENGTH = 16
 
@@ -81,24 +81,6 @@ class ModelReader:
         except DuotrainError as error:
             self.onnx_error = str(error)
             return ""
-
-
-def compute_scoring_digest(model: Model) -> str:
-    """Return the SHA-256 of the step and of everything in `model` that determines its scores."""
-    statistics = model.statistics
-    fields = (
-        compute_model_digest(model.tensors),
-        model.step,
-        get_job_hash(model.job),
-        model.job.setup_version,
-        model.job.category_version,
-        statistics.mean.astype("<f8").tobytes(),
-        statistics.std.astype("<f8").tobytes(),
-        statistics.untrained_columns,
-        sorted(model.tied_tensors.items()),
-        *statistics.column_forms,
-    )
-    return hashlib.sha256(msgspec.json.encode(fields)).hexdigest()
 
 
 def is_onnx_path(path: Path) -> bool:

@@ -9,8 +9,8 @@ from typing import NamedTuple
 
 import msgspec
 
-from duotrain.audit.evidence import Finding, NodeEvidence, reduce_to_head
-from duotrain.audit.log_audit import AuditResult, audit_evidence
+from duotrain.audit.evidence import NO_RECORD_TEXT, Finding, NodeEvidence, reduce_to_head
+from duotrain.audit.log_audit import AuditResult, audit_evidence, has_newer_head
 from duotrain.audit.model_summary import (
     SHORT_HASH_LENGTH,
     ModelReader,
@@ -33,6 +33,10 @@ _NO_MODEL_MESSAGE = (
 _UNCONFIRMED_MODEL_MESSAGE = (
     "release 0.1.0 did not store which record the banks' model is from; confirm the model with a "
     "verification run and write the banks' evidence again, or check it with `duotrain verify`"
+)
+_REWOUND_MESSAGE = (
+    "precedes the run's newest rewind, which may have discarded its records; add a server's "
+    "current evidence, or write this evidence again"
 )
 
 
@@ -101,7 +105,8 @@ def audit_run(
     models = ModelReader(bool(model_path and is_onnx_path(model_path)), factories)
     nodes = [authenticate_node(x, load_statement(x, models), consortium) for x in evidence]
     chains = [{x.record_hash.hex() for x in node.chain.entries} for node in evidence if node.chain]
-    holders = _find_model_holders(nodes, chains)
+    rewound_nodes = _find_rewound_nodes(nodes, consortium.run if consortium else RunTable())
+    holders = _find_model_holders(_list_current_nodes(nodes, rewound_nodes, chains), chains)
     bank_names = _list_bank_names(nodes, consortium)
     verification = check_verification(nodes, bank_names, consortium, chains)
     result = audit_evidence([_reduce_replaced_coordinator(node, nodes) for node in nodes])
@@ -115,8 +120,10 @@ def audit_run(
     findings = [*_check_sources(nodes, consortium_path is not None)]
     if not any(finding.check in ("agreement", "silo_head") for finding in audit.findings):
         findings += _check_runs(run_names, consortium if consortium_path else None)
-        if consortium and consortium_path:
-            findings += _check_rewind(evidence, consortium.run)
+        findings += [
+            Finding("agreement", f"{node.evidence.name} {_REWOUND_MESSAGE}")
+            for node in rewound_nodes[:1]
+        ]
     findings += _check_models(holders)
     # Where a trusted node has a model, no other node may name the model or its ONNX export.
     trusted_summaries = [model for node, model in holders if node.is_trusted]
@@ -144,26 +151,38 @@ def audit_run(
 def _reduce_replaced_coordinator(node: AuditedNode, nodes: Sequence[AuditedNode]) -> NodeEvidence:
     """A coordinator counts as a standby if its server's other one has more confirmed records.
 
-    It has no standby marker if it was replaced while it was down.
+    It has no standby marker if it was replaced while it was down, and no record if that was
+    during the setup.
     """
     evidence, replica_index = copy.copy(node.evidence), node.statement.replica_index
-    if (chain := evidence.chain) is not None and replica_index is not None:
-        successor_key = node.statement.party, 1 - replica_index
-        if any(
-            (statement.party, statement.replica_index) == successor_key
-            and other.chain is not None
-            and other.chain.confirmed_count > chain.confirmed_count
-            for other, statement, *_ in nodes
-        ):
+    evidence.party, chain = node.statement.party, evidence.chain
+    if replica_index is not None and any(
+        (statement.party, statement.replica_index) == (evidence.party, 1 - replica_index)
+        and other.chain is not None
+        and other.chain.confirmed_count > (chain.confirmed_count if chain else 0)
+        for other, statement, *_ in nodes
+    ):
+        evidence.findings = [x for x in evidence.findings if NO_RECORD_TEXT not in x.message]
+        if chain is not None:
             reduce_to_head(chain, evidence)
     return evidence
 
 
 def _find_consortium(evidence: Sequence[NodeEvidence]) -> Consortium | None:
+    """Ignore another run's file, and raise ConfigError if signatures cannot be checked then."""
+    error = None
     for node in evidence:
         if node.directory and (path := find_party_files(node.directory).consortium_path):
             with contextlib.suppress(ConfigError):
-                return load_consortium(path)
+                consortium = load_consortium(path)
+                if not node.job_hash or consortium.run.id == node.run_id:
+                    return consortium
+                error = ConfigError(
+                    f"{path} has another run.id than the run in {node.directory}; pass that "
+                    "run's consortium file as --consortium"
+                )
+    if error and any(node.signatures for node in evidence):
+        raise error
     return None
 
 
@@ -208,17 +227,13 @@ def _list_parties(
 
 
 def _check_sources(nodes: Sequence[AuditedNode], requires_signatures: bool) -> Iterator[Finding]:
-    owners: dict[str, str] = {}
     for node in nodes:
-        name, party_name = node.evidence.name, node.statement.party
+        name = node.evidence.name
         if node.problem:
             yield Finding("signature", f"{name} {node.problem}")
         elif node.source == "unsigned" and requires_signatures:
             remedy = "have its party run `duotrain evidence` with --identity"
             yield Finding("signature", f"{name} is unsigned; {remedy}")
-        # The audit of the logs lets later evidence of a directory replace earlier evidence.
-        if party_name and owners.setdefault(node.evidence.directory_id, party_name) != party_name:
-            yield Finding("signature", f"{name} has the directory_id of another party's evidence")
 
 
 def _list_run_names(node: AuditedNode) -> Iterator[_RunName]:
@@ -247,31 +262,49 @@ def _check_runs(run_names: Sequence[_RunName], consortium: Consortium | None) ->
     return []
 
 
-def _check_rewind(nodes: Sequence[NodeEvidence], run: RunTable) -> list[Finding]:
-    """Return a finding if the newest rewind of `run` may have discarded a node's head."""
-    outdated_nodes, current_hashes = [], {run.rewind_hash}
-    for node in nodes:
-        chain, head = node.chain, node.silo_head
-        if chain and chain.confirmed_count:
-            entry = chain.entries[chain.confirmed_count - 1]
-            head_hash, count = entry.record_hash.hex(), decode_record(entry.encoded).rewind_count
-        elif head:
-            head_hash, count = head.record_hash.hex(), head.rewind_count
-        else:
-            continue
-        if count < run.rewind_count and head_hash != run.rewind_hash:
-            outdated_nodes.append((node.name, head_hash))
-        elif chain:
+def _get_head(node: AuditedNode) -> tuple[str, int] | None:
+    """Return the hash of the node's newest record, and the rewinds under which it has that."""
+    if (chain := node.evidence.chain) and chain.confirmed_count:
+        entry = chain.entries[chain.confirmed_count - 1]
+        return entry.record_hash.hex(), decode_record(entry.encoded).rewind_count
+    head = node.evidence.silo_head
+    return (head.record_hash.hex(), node.statement.rewind_count) if head else None
+
+
+def _find_rewound_nodes(nodes: Sequence[AuditedNode], run: RunTable) -> list[AuditedNode]:
+    """Return the nodes whose head may be discarded by the newest rewind that `run` or a node has.
+
+    A chain that ends in a current head is current, even if the rewind added no record to it.
+    """
+    heads = [(node, *head) for node in nodes if (head := _get_head(node))]
+    rewind_count = max([run.rewind_count, *(count for _, _, count in heads)])
+    if not rewind_count:
+        return []
+    current_hashes = {head_hash for _, head_hash, count in heads if count == rewind_count}
+    if run.rewind_count == rewind_count and run.rewind_hash:
+        current_hashes.add(run.rewind_hash)
+    for node, head_hash, _ in heads:
+        if head_hash in current_hashes and (chain := node.evidence.chain):
             current_hashes.update(entry.record_hash.hex() for entry in chain.entries)
+    return [node for node, head_hash, _ in heads if head_hash not in current_hashes]
+
+
+def _list_current_nodes(
+    nodes: Sequence[AuditedNode], rewound_nodes: Sequence[AuditedNode], chains: Sequence[set[str]]
+) -> list[AuditedNode]:
+    """Omit each node whose head is rewound, or is missing from chains that should have it."""
+    servers = [(node.evidence, chain) for node in nodes if (chain := node.evidence.chain)]
+    rewound_ids = set(map(id, rewound_nodes))
     return [
-        Finding(
-            "agreement",
-            f"{name} precedes rewind {run.rewind_count} of the --consortium file, which may have "
-            "discarded its records; add a server's current evidence, or write this evidence again",
+        node
+        for node in nodes
+        if id(node) not in rewound_ids
+        and (
+            not any(chains)
+            or any(node.statement.head_hash in chain for chain in chains)
+            or has_newer_head(node.evidence, servers)
         )
-        for name, head_hash in outdated_nodes
-        if head_hash not in current_hashes
-    ][:1]
+    ]
 
 
 def _describe_no_model(nodes: Sequence[AuditedNode]) -> str:

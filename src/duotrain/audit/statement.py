@@ -9,10 +9,11 @@ import msgspec
 
 from duotrain.audit.evidence import NodeEvidence
 from duotrain.audit.model_summary import ModelReader, ModelSummary
+from duotrain.commit.record import SERVER_NAMES
 from duotrain.config.consortium import load_consortium
 from duotrain.errors import ConfigError
 from duotrain.launcher.run_directory import RunDirectory
-from duotrain.monitoring.status_files import read_node_status
+from duotrain.runtime.state_owner import read_state_owner
 from duotrain.verification.result import SignedResult, read_signed_result
 
 
@@ -29,11 +30,12 @@ class Statement(msgspec.Struct, frozen=True):
     """Hashes are hexadecimal. A field is empty if the node does not know it.
 
     Attributes:
-        replica_index: The last `--replica` of a coordinator whose evidence has a chain.
+        replica_index: The last `--replica` of a coordinator.
         certificates: Of the keys that sign the node's evidence, in PEM format.
         version: Of the duotrain package that wrote the evidence.
         setup_hash: The run's first record, which identifies a run without a run_id.
         head_hash: The newest record that the node knows to be committed.
+        rewind_count: The rewinds under which a silo accepted that record.
     """
 
     party: str = ""
@@ -47,6 +49,7 @@ class Statement(msgspec.Struct, frozen=True):
     model: ModelSummary | None = None
     verification: SignedResult | None = None
     certificates: tuple[str, ...] = ()
+    rewind_count: int = 0
 
 
 class PartyFiles(NamedTuple):
@@ -59,17 +62,17 @@ class PartyFiles(NamedTuple):
 
 def find_party_files(state_directory: Path) -> PartyFiles:
     """Prefer the layout of a local run, because the status of earlier releases has no paths."""
-    directory, status = state_directory.resolve(), read_node_status(state_directory)
+    directory, owner = state_directory.resolve(), read_state_owner(state_directory)
     for path in (directory, directory.parent):  # A worker's directory is in its server's.
         if (run := RunDirectory(path.parent)).lock_path.exists():
-            name = status.party if status else path.name
+            name = owner.party if owner else path.name
             paths = run.consortium_path, run.get_identity_directory(name)
             return PartyFiles(name, *map(_keep_existing_path, paths))
-    if status is None:
+    if owner is None:
         return PartyFiles("", None, None)
-    texts = status.consortium_path, status.identity_path
+    texts = owner.consortium_path, owner.identity_path
     return PartyFiles(
-        status.party, *(_keep_existing_path(directory / text) if text else None for text in texts)
+        owner.party, *(_keep_existing_path(directory / text) if text else None for text in texts)
     )
 
 
@@ -94,16 +97,17 @@ def create_statement(
     if (chain := node.chain) and chain.confirmed_count:
         setup_hash = chain.entries[0].record_hash
         head_hash = chain.entries[chain.confirmed_count - 1].record_hash
-    status = read_node_status(directory) if node.chain else None
+    owner = read_state_owner(directory)
     return Statement(
         party=party_name,
-        replica_index=status.replica_index if status else None,
+        replica_index=owner.replica_index if owner and owner.role in SERVER_NAMES else None,
         job_hash=node.job_hash.hex(),
         run_id=node.run_id,
         setup_hash=setup_hash.hex(),
         head_hash=head_hash.hex(),
         model=models.read_summary(directory),
         verification=read_signed_result(directory),
+        rewind_count=node.silo_head.rewind_count if node.silo_head else 0,
     )
 
 

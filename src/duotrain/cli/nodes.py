@@ -10,7 +10,7 @@ from pathlib import Path
 from typing import Annotated
 
 import uvloop
-from typer import Option
+from typer import Exit, Option
 
 from duotrain.cli.parameters import (
     DEFAULT_CONSORTIUM,
@@ -42,7 +42,7 @@ from duotrain.runtime.options import (
     DEFAULT_REJOIN_TIMEOUT_SECONDS,
     NodeOptions,
 )
-from duotrain.runtime.state_owner import check_state_owner
+from duotrain.runtime.state_owner import check_state_owner, store_state_owner
 from duotrain.runtime.warm_up import compile_circuits
 from duotrain.system.concurrency import run_in_daemon_thread
 from duotrain.system.internal_errors import get_first_error, install_error_handlers
@@ -307,7 +307,9 @@ def _run_verification(
         paths = await _fetch_tables(options, directory, data_paths)
         return await VerifyingBank(options, directory, paths, process_count, monitor).run()
 
-    _run_node(options, role, run_node)
+    signal_number = _run_node(options, role, run_node)
+    if signal_number and role == "silo":  # A bank's status 0 means `passed`.
+        raise Exit(128 + signal_number)
 
 
 def _load_options(
@@ -349,8 +351,8 @@ def _check_role(options: NodeOptions, *expected_roles: Role) -> Role:
     return role
 
 
-def _run_node(options: NodeOptions, role: str, run: Callable[[Monitor], Awaitable[None]]) -> None:
-    """Run a node until it finishes, fails, or receives SIGTERM or SIGINT."""
+def _run_node(options: NodeOptions, role: str, run: Callable[[Monitor], Awaitable[None]]) -> int:
+    """Run a node to its end. Return the number of the SIGTERM or SIGINT that stopped it, or 0."""
     check_state_owner(options.state_directory, options.identity.name, role)
     tune_allocator()
     status_interval_seconds = max(
@@ -374,6 +376,8 @@ def _run_node(options: NodeOptions, role: str, run: Callable[[Monitor], Awaitabl
 
     async def run_with_monitor() -> None:
         async with monitor:
+            status = monitor.get_status()
+            await run_in_daemon_thread(lambda: store_state_owner(options.state_directory, status))
             try:
                 check_steps_option(options.job, options.consortium.run, options.stop_step)
                 get_stop_step(options.job, options.stop_step)  # The status shows a refusal.
@@ -391,16 +395,24 @@ def _run_node(options: NodeOptions, role: str, run: Callable[[Monitor], Awaitabl
             except ExceptionGroup as group:
                 raise get_first_error(group.subgroup(DuotrainError) or group) from None
 
-    async def run_until_signal() -> None:
+    async def run_until_signal() -> int:
         loop = asyncio.get_running_loop()
         install_error_handlers(loop)
         task = asyncio.create_task(run_with_monitor())
+        signal_numbers = []
+
+        def stop_node(signal_number: int) -> None:
+            signal_numbers.append(signal_number)
+            task.cancel()
+
         for signal_number in (signal.SIGTERM, signal.SIGINT):
-            loop.add_signal_handler(signal_number, task.cancel)
+            loop.add_signal_handler(signal_number, stop_node, signal_number)
         await asyncio.wait([task])
-        if not task.cancelled():
-            task.result()
+        if task.cancelled():
+            return signal_numbers[0] if signal_numbers else signal.SIGTERM
+        task.result()
+        return 0
 
     # Imported modules are permanent. Without this, each full collection scans them during a step.
     gc.freeze()
-    uvloop.run(run_until_signal())
+    return uvloop.run(run_until_signal())

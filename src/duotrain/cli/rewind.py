@@ -16,7 +16,7 @@ from duotrain.config.consortium import load_consortium, write_consortium
 from duotrain.config.run_table import check_record_hash
 from duotrain.errors import ConfigError
 from duotrain.launcher.run_directory import RunDirectory
-from duotrain.monitoring.status_files import read_node_status
+from duotrain.runtime.state_owner import read_state_owner
 from duotrain.storage.state_directory import LOCK_FILE_NAME
 
 
@@ -104,9 +104,9 @@ def approve_rewind(
 def _find_consortium_paths(state_directories: list[Path] | None) -> list[Path]:
     """Return the files that these nodes read at their last start, or else the default file."""
     paths = {
-        (directory / status.consortium_path).resolve()
+        (directory / owner.consortium_path).resolve()
         for directory in state_directories or ()
-        if (status := read_node_status(directory)) and status.consortium_path
+        if (owner := read_state_owner(directory)) and owner.consortium_path
     }
     return sorted(paths) or [DEFAULT_CONSORTIUM]
 

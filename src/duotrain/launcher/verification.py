@@ -1,5 +1,6 @@
 """`duotrain verify --distributed`: a local run's verification run, with a process per party."""
 
+import contextlib
 import sys
 import time
 from collections.abc import Callable, Sequence
@@ -16,22 +17,25 @@ from duotrain.config.consortium import (
 )
 from duotrain.config.job_file import load_job
 from duotrain.data.sources.files import find_silo_files, find_validation_file
-from duotrain.errors import ConfigError
+from duotrain.errors import ConfigError, HaltError
 from duotrain.inspection.step_log import check_same_run
 from duotrain.launcher.local import POLL_INTERVAL_SECONDS
 from duotrain.launcher.ports import reserve_addresses
 from duotrain.launcher.run_directory import RunDirectory
 from duotrain.launcher.supervisor import Node, NodeFailedError, Supervisor
+from duotrain.model_file import MODEL_FILE_NAME, read_model
 from duotrain.monitoring.status_files import read_node_status
 from duotrain.protocol.release_policy import SHARING_OPTION
 from duotrain.runtime.open_files import check_file_limit
 from duotrain.storage.atomic_file import PRIVATE_DIRECTORY_MODE, create_directory
+from duotrain.verification.comparison import compute_scoring_digest
 from duotrain.verification.result import (
     VERIFY_OPTION,
     VerificationResult,
     get_verification_directory,
+    is_repetition_requested,
     read_result,
-    remove_result,
+    request_repetition,
 )
 
 
@@ -73,19 +77,43 @@ class VerificationLauncher:
         self._supervisor = Supervisor(nodes, run.processes_path)
 
     def run(self, on_step: Callable[[int], None] | None = None) -> list[VerificationResult]:
-        """Return every bank's result. Raise NodeFailedError if a node fails for another reason."""
+        """Return every bank's result. Raise NodeFailedError if a node fails for another reason.
+
+        Raise HaltError if every bank passes, and the run directory has another model than theirs.
+        """
         check_file_limit(len(self._silo_names), 0)
         with self._run.acquire_lock() as lock_descriptor, reserve_addresses(4) as addresses:
             for name in self._silo_names:
-                remove_result(self._run.path / name)
+                request_repetition(self._run.path / name)
             self._write_consortium(addresses)
             try:
                 with self._supervisor.manage_processes(lock_descriptor):
                     self._supervise_nodes(on_step)
             except NodeFailedError:
-                if not any(result.state == "failed" for result in self._read_results()):
+                if not any(map(self._has_new_failure, self._silo_names)):
                     raise
-        return self._read_results()
+            results = self._read_results()
+            if all(result.state == "passed" for result in results):
+                self._check_run_model()
+        return results
+
+    def _has_new_failure(self, silo_name: str) -> bool:
+        result = read_result(directory := self._run.path / silo_name)
+        return bool(result and result.state == "failed") and not is_repetition_requested(directory)
+
+    def _check_run_model(self) -> None:
+        path, bank_directory = (
+            self._run.path / MODEL_FILE_NAME,
+            self._run.path / self._silo_names[0],
+        )
+        expected_digest = compute_scoring_digest(read_model(bank_directory / MODEL_FILE_NAME))
+        with contextlib.suppress(ConfigError):
+            if compute_scoring_digest(read_model(path)) == expected_digest:
+                return
+        raise HaltError(
+            f"{path} is not the model that the banks have verified; "
+            "run `duotrain local` again, which copies theirs"
+        )
 
     def _write_consortium(self, addresses: list[Address]) -> None:
         """The file needs a worker for each server, although none runs."""

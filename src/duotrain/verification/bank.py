@@ -15,18 +15,22 @@ from duotrain.errors import ConfigError, DataError, HaltError, RangeError
 from duotrain.model_file import (
     CONTINUATION_FILE_NAME,
     MODEL_FILE_NAME,
+    RESULT_FILE_NAME,
     compute_model_digest,
+    read_runnable_model,
     resolve_run_rules,
 )
 from duotrain.monitoring.monitor import Monitor
 from duotrain.net.endpoint import Endpoint
 from duotrain.net.errors import ConnectionClosed
 from duotrain.net.identities.pinned_certificates import select_credential
+from duotrain.nn.pytorch.module_fingerprint import list_factories
 from duotrain.protocol.release_policy import SHARING_OPTION
 from duotrain.runtime.certificate_reload import refresh_certificates
 from duotrain.runtime.links import open_endpoint
 from duotrain.runtime.options import CACHE_DIRECTORY_NAME, NodeOptions
 from duotrain.runtime.run_end import has_ended_at, wait_until_idle
+from duotrain.silo.state_files.release_store import read_export_hash, read_verified_result
 from duotrain.silo.state_files.table_digest import compute_table_digest
 from duotrain.storage.state_directory import translate_os_errors
 from duotrain.system.concurrency import discard_futures, run_first, run_in_daemon_thread
@@ -36,11 +40,12 @@ from duotrain.training.silo_state import SiloState
 from duotrain.verification import messages
 from duotrain.verification.chain import Chain, fetch_chain
 from duotrain.verification.comparison import check_model_categories
-from duotrain.verification.replay import Outputs, Replay, read_outputs
+from duotrain.verification.replay import Outputs, Replay
 from duotrain.verification.result import (
     START_HINT,
     VERIFY_OPTION,
     VerificationResult,
+    is_repetition_requested,
     read_result,
     write_result,
 )
@@ -80,7 +85,7 @@ class VerifyingBank:
         self._head = head = self._slot.head
         is_final = has_ended_at(training_directory, head.record_hash)
         has_stopped = is_final and head.step < options.job.training.steps
-        self._outputs = read_outputs(training_directory, has_stopped)
+        self._outputs = _read_intact_outputs(options, training_directory, has_stopped)
         if (step := self._outputs.model.step) != head.step:
             raise ConfigError(
                 f"the model in {training_directory} is of step {step}, and the run has reached "
@@ -111,7 +116,7 @@ class VerifyingBank:
             )
 
     def _load_result(self) -> VerificationResult:
-        """A stored `passed` stands. After `failed`, which stays on disk, the replay runs again."""
+        """The replay runs unless the stored result is `passed`, and no repetition is requested."""
         directory, warm_start = self._training_directory, self._options.job.model.warm_start
         self._result = result = VerificationResult(
             "incomplete",
@@ -128,7 +133,7 @@ class VerifyingBank:
             continuation_file_hash=_compute_file_hash(directory / CONTINUATION_FILE_NAME),
             warm_start_file_hash=_compute_file_hash(Path(warm_start)) if warm_start else "",
         )
-        stored = read_result(self._training_directory)
+        stored = None if is_repetition_requested(directory) else read_result(directory)
         if stored is not None and stored.state == "passed" and stored.has_same_subject(result):
             return stored
         self._store_result()
@@ -136,12 +141,9 @@ class VerifyingBank:
 
     def _store_result(self, **fields: Any) -> None:
         self._result = result = msgspec.structs.replace(self._result, **fields)
-        stored = read_result(self._training_directory)
-        has_failed = stored and stored.state == "failed" and stored.has_same_subject(result)
-        if result.state != "incomplete" or not has_failed:
-            options = refresh_certificates(self._options)
-            credential = select_credential(options.identity, options.consortium)
-            write_result(self._training_directory, result, credential)
+        options = refresh_certificates(self._options)
+        credential = select_credential(options.identity, options.consortium)
+        write_result(self._training_directory, result, credential)
 
     async def _wait_for_absent_servers(self) -> None:
         """The servers exit once every bank has a result, possibly while this bank was down."""
@@ -260,6 +262,18 @@ def _compute_file_hash(path: Path) -> str:
     with translate_os_errors(path), contextlib.suppress(FileNotFoundError), path.open("rb") as file:
         return hashlib.file_digest(file, "sha256").hexdigest()
     return ""
+
+
+def _read_intact_outputs(options: NodeOptions, directory: Path, has_stopped: bool) -> Outputs:
+    """Refuse damaged files and changed module code, for which `failed` would blame the training."""
+    model = read_runnable_model(directory / MODEL_FILE_NAME, list_factories(options.job))
+    if not (result := read_verified_result(directory, read_export_hash(directory))):
+        raise ConfigError(
+            f"{directory / RESULT_FILE_NAME} is missing, or it or {MODEL_FILE_NAME} is not the "
+            f"file that this bank received; run this silo and the servers without "
+            f"{VERIFY_OPTION}, which writes them again"
+        )
+    return Outputs(model, result.get("validation", {}), has_stopped)
 
 
 def _read_head(options: NodeOptions, training_directory: Path) -> HeadSlot:

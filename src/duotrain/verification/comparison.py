@@ -1,27 +1,51 @@
 """Compares a released model with that of a replay, beyond the weights' digest."""
 
 import contextlib
+import hashlib
 import tempfile
 from collections.abc import Iterable
 from itertools import compress
 from pathlib import Path
 
+import msgspec
+
 from duotrain.config.job import Job
+from duotrain.config.job_file import get_job_hash
 from duotrain.data.preparation.table import scan_table
 from duotrain.data.statistics import ALL_NULL_STD
 from duotrain.errors import DataError, HaltError
-from duotrain.model_file import MODEL_FILE_NAME, Model
+from duotrain.model_file import MODEL_FILE_NAME, Model, compute_model_digest
+
+
+def compute_scoring_digest(model: Model) -> str:
+    """Return the SHA-256 of the step and of everything in `model` that determines its scores."""
+    statistics = model.statistics
+    fields = (
+        compute_model_digest(model.tensors),
+        model.step,
+        get_job_hash(model.job),
+        model.job.setup_version,
+        model.job.category_version,
+        statistics.mean.astype("<f8").tobytes(),
+        statistics.std.astype("<f8").tobytes(),
+        statistics.untrained_columns,
+        sorted(model.tied_tensors.items()),
+        *statistics.column_forms,
+    )
+    return hashlib.sha256(msgspec.json.encode(fields)).hexdigest()
 
 
 def find_differing_columns(model: Model, replayed: Model) -> tuple[str, ...]:
-    """Return the columns whose statistics differ. They change the scores, but not the digest."""
+    """Return the columns whose statistics differ. They change the scores, but not the digest.
+
+    `column_forms` changes no score, and follows the files' types, which the run does not pin.
+    """
     actual, expected = model.statistics, replayed.statistics
     differs = actual.std != expected.std
     if not model.job.get_rules().marks_null_statistics:
         differs &= (actual.std != 1) | (expected.std != ALL_NULL_STD)
     differs |= actual.mean != expected.mean
     names = set(actual.untrained_columns or ()) ^ set(expected.untrained_columns or ())
-    names.update(name for name, _ in set(actual.column_forms) ^ set(expected.column_forms))
     return tuple(dict.fromkeys([*compress(model.job.data.numeric, differs), *sorted(names)]))
 
 

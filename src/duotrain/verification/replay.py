@@ -115,7 +115,9 @@ class Replay:
                 follow_schedule(run, len(plans), plans, complete_step, kinds)
             )
         run.write_outputs(self.directory, last_step)
-        return read_outputs(self.directory, run.silo_state.has_stopped)
+        model = read_model(self.directory / MODEL_FILE_NAME)
+        validation = read_result(self.directory).get("validation", {})
+        return Outputs(model, validation, run.silo_state.has_stopped)
 
     def describe_continuation_difference(self, session: Session, replayed: Outputs) -> str | None:
         """A server can alter the exported state, and so the next run's model, but not this one."""
@@ -134,8 +136,3 @@ class Replay:
         count = choose_process_count(run.model, len(self.chain.plans), share)
         count = min(count, self.process_count or count)
         return count if count > 1 else 0
-
-
-def read_outputs(directory: Path, has_stopped: bool) -> Outputs:
-    validation = read_result(directory).get("validation", {})
-    return Outputs(read_model(directory / MODEL_FILE_NAME), validation, has_stopped)

@@ -1,4 +1,7 @@
-"""A bank's signed result of a verification run: STATE_DIR/verification/verification.json."""
+"""A bank's signed results of its verification runs, under STATE_DIR/verification/.
+
+verification.json has the result that stands. verdicts/ has every `passed` and `failed`, in order.
+"""
 
 import contextlib
 from collections.abc import Iterable
@@ -16,6 +19,8 @@ VERIFY_OPTION = "--verify"
 START_HINT = f"every party must run with {VERIFY_OPTION}"
 DIRECTORY_NAME = "verification"
 RESULT_FILE_NAME = "verification.json"
+VERDICT_DIRECTORY_NAME = "verdicts"
+REPETITION_FILE_NAME = "repetition-requested"
 SIGNATURE_PURPOSE = "verification result 1"
 
 State = Literal["passed", "failed", "incomplete"]
@@ -82,22 +87,60 @@ def get_verification_directory(state_directory: Path) -> Path:
 
 
 def write_result(state_directory: Path, result: VerificationResult, credential: Credential) -> None:
+    """Only a verdict replaces a `failed`, or a `passed` of the same head and output files."""
+    stored = read_signed_result(state_directory)
+    if result.state == "incomplete" and stored and _is_standing(stored.result, result):
+        return
     signature = sign_message(credential, SIGNATURE_PURPOSE, _encode_result(result))
-    content = msgspec.json.encode(SignedResult(result, credential.certificate, signature))
-    replace_file(_get_result_path(state_directory), msgspec.json.format(content) + b"\n")
+    signed = SignedResult(result, credential.certificate, signature)
+    for item in stored, signed:  # Release 0.3.0 has left its verdict only in verification.json.
+        if item and item.result.state != "incomplete":
+            _append_verdict(state_directory, item)
+    _write_signed_file(_get_result_path(state_directory), signed)
+    if result.state != "incomplete":
+        with translate_os_errors(path := _get_request_path(state_directory)):
+            path.unlink(missing_ok=True)
 
 
-def read_signed_result(state_directory: Path) -> SignedResult | None:
-    """Return None if the file is missing or damaged.
+def _is_standing(stored: VerificationResult, new: VerificationResult) -> bool:
+    return stored.state == "failed" or (stored.state == "passed" and stored.has_same_subject(new))
 
-    To trust another party's file, also call `is_signed_by` with the consortium's certificates.
-    """
+
+def _append_verdict(state_directory: Path, signed: SignedResult) -> None:
+    paths = _list_verdict_paths(state_directory)
+    if not paths or _read_signed_file(paths[-1]) != signed:
+        number = int(paths[-1].stem) + 1 if paths else 1
+        directory = get_verification_directory(state_directory) / VERDICT_DIRECTORY_NAME
+        _write_signed_file(directory / f"{number:06}.json", signed)
+
+
+def _list_verdict_paths(state_directory: Path) -> list[Path]:
+    directory = get_verification_directory(state_directory) / VERDICT_DIRECTORY_NAME
+    return sorted(directory.glob("[0-9]" * 6 + ".json"))
+
+
+def _write_signed_file(path: Path, signed: SignedResult) -> None:
+    replace_file(path, msgspec.json.format(msgspec.json.encode(signed)) + b"\n")
+
+
+def _read_signed_file(path: Path) -> SignedResult | None:
     with contextlib.suppress(OSError, msgspec.DecodeError, UnicodeDecodeError):
-        content = _get_result_path(state_directory).read_bytes()
-        signed = msgspec.json.decode(content, type=SignedResult)
+        signed = msgspec.json.decode(path.read_bytes(), type=SignedResult)
         if signed.is_signed_by([signed.certificate]):
             return signed
     return None
+
+
+def read_signed_result(state_directory: Path) -> SignedResult | None:
+    """Return None if the file is missing. The newest verdict replaces a damaged one.
+
+    To trust another party's file, also call `is_signed_by` with the consortium's certificates.
+    """
+    signed = _read_signed_file(path := _get_result_path(state_directory))
+    with contextlib.suppress(OSError):
+        if signed is None and path.exists() and (paths := _list_verdict_paths(state_directory)):
+            return _read_signed_file(paths[-1])
+    return signed
 
 
 def read_result(state_directory: Path) -> VerificationResult | None:
@@ -105,11 +148,18 @@ def read_result(state_directory: Path) -> VerificationResult | None:
     return None if signed is None else signed.result
 
 
-def remove_result(state_directory: Path) -> None:
-    """Make the bank's next verification run repeat the replay, even if the last one passed."""
-    path = _get_result_path(state_directory)
-    with translate_os_errors(path):
-        path.unlink(missing_ok=True)
+def request_repetition(state_directory: Path) -> None:
+    """Make the bank repeat the replay, even if it has passed. Its next verdict ends the request."""
+    if _get_result_path(state_directory).exists():
+        replace_file(_get_request_path(state_directory), b"")
+
+
+def is_repetition_requested(state_directory: Path) -> bool:
+    return _get_request_path(state_directory).exists()
+
+
+def _get_request_path(state_directory: Path) -> Path:
+    return get_verification_directory(state_directory) / REPETITION_FILE_NAME
 
 
 def _get_result_path(state_directory: Path) -> Path:

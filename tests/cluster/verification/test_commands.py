@@ -1,7 +1,12 @@
 """`verify --distributed`, `verify` with a server's state directory, and a bank's refusals."""
 
+import dataclasses
+import json
 import os
 import shutil
+import signal
+import subprocess
+import sys
 from pathlib import Path
 
 import pytest
@@ -13,7 +18,14 @@ from duotrain.errors import DuotrainError
 from duotrain.model_file import MODEL_FILE_NAME, read_model, save_model
 from duotrain.verification.replay import Outputs
 from duotrain.verification.result import get_verification_directory, read_result
-from support.cluster_harness import create_table, create_workspace, run_cli, write_job, write_silos
+from support.cluster_harness import (
+    create_table,
+    create_workspace,
+    run_cli,
+    wait_until,
+    write_job,
+    write_silos,
+)
 
 pytestmark = pytest.mark.cluster
 
@@ -38,15 +50,19 @@ def verify_distributed(workspace):
     return api.verify_distributed(*paths)
 
 
-def run_bank(workspace, has_consent):
-    """Return the error of a bank that refuses to verify."""
+def list_bank_arguments(workspace, has_consent=True):
     run = workspace.run_directory
-    process = run_cli(
+    return [
         *("silo", "--verify", "--job", workspace.job_path, "--consortium", run / "consortium.toml"),
         *("--identity", run / "identities" / SILO, "--state-dir", run / SILO),
         *("--data", workspace.data_directory / f"{SILO}.parquet"),
         *["--allow-gradient-sharing"] * has_consent,
-    )
+    ]
+
+
+def run_bank(workspace, has_consent=True):
+    """Return the error of a bank that refuses to verify."""
+    process = run_cli(*list_bank_arguments(workspace, has_consent))
     assert process.returncode == 2
     return process.stderr.splitlines()[-1]
 
@@ -77,6 +93,65 @@ def test_bank_with_other_data_sends_no_term(workspace):
         verify_distributed(workspace)
     results = [read_result(workspace.run_directory / name) for name in (SILO, "bank-001")]
     assert {result.state for result in results if result} == {"incomplete"}
+
+
+def test_refused_repetition_keeps_the_passes(workspace):
+    verify_distributed(workspace)
+    write_silos(workspace.data_directory, create_table(150, seed=1), (90, 60))
+    with pytest.raises(DuotrainError, match="differs from the data that the run began with"):
+        verify_distributed(workspace)
+    arguments = "audit", "--run-dir", str(workspace.run_directory), "--require-verification"
+    assert run_command(arguments) == 0
+
+
+def test_function_refuses_a_run_directory_with_another_model(workspace):
+    change_mean(workspace.run_directory / MODEL_FILE_NAME)
+    with pytest.raises(DuotrainError, match="is not the model that the banks have verified"):
+        verify_distributed(workspace)
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGINT])
+def test_stopped_bank_does_not_exit_with_0(workspace, signal_number):
+    with subprocess.Popen(
+        [sys.executable, "-m", "duotrain", *list_bank_arguments(workspace)]
+    ) as bank:
+        try:
+            wait_until(lambda: read_result(workspace.run_directory / SILO), "result")
+        finally:
+            bank.send_signal(signal_number)
+    assert bank.returncode == 128 + signal_number
+
+
+@pytest.mark.parametrize("content", ["", '{"validation": {"loss": 0.1}}'])
+def test_bank_with_a_damaged_result_file_signs_nothing(workspace, content):
+    path = workspace.run_directory / SILO / "result.json"
+    path.write_text(content and json.dumps(json.loads(path.read_text()) | json.loads(content)))
+    assert "result.json is missing, or" in run_bank(workspace)
+    assert read_result(path.parent) is None
+
+
+def test_bank_with_other_module_code_signs_nothing(tmp_path, monkeypatch):
+    workspace = extract_run("d26514a/module", tmp_path)
+    source = (Path(__file__).parents[2] / "stored_modules.py").read_text()
+    (tmp_path / "stored_modules.py").write_text(source.replace("torch.relu", "torch.abs"))
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path))
+    assert "install the version that the run used" in run_bank(workspace)
+    assert read_result(workspace.run_directory / SILO) is None
+
+
+def test_types_of_a_converted_file_are_no_difference(workspace):
+    model = read_model(workspace.run_directory / MODEL_FILE_NAME)
+    statistics = dataclasses.replace(model.statistics, column_forms=(("day", "date"),))
+    replayed = Outputs(dataclasses.replace(model, statistics=statistics), {}, False)
+    assert Outputs(model, {}, False).describe_difference(replayed) is None
+
+
+def test_audit_knows_the_party_of_a_directory_without_a_status(workspace, tmp_path, capsys):
+    """A power loss can leave status.json empty. The copy has no local run around it."""
+    directory = shutil.copytree(workspace.run_directory / SILO, tmp_path / "copies" / "state")
+    (directory / "status.json").write_bytes(b"")
+    assert run_command(["audit", str(directory)]) == 0
+    assert f"State directory: {SILO}\n" in capsys.readouterr().out
 
 
 @pytest.mark.parametrize(

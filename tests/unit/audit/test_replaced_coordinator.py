@@ -1,11 +1,12 @@
 """The audit of a coordinator that its standby replaced while it was down."""
 
 import shutil
+from contextlib import closing
 
 from duotrain.audit.log_audit import read_evidence
 from duotrain.audit.run_audit import audit_run
 from duotrain.audit.signing import write_evidence_file
-from duotrain.commit.fingerprints import FINGERPRINT_FILE_NAME
+from duotrain.commit.fingerprints import FINGERPRINT_FILE_NAME, SeedFingerprintLog
 from duotrain.monitoring.monitor import Monitor
 from support.ledger_pair import execute_sql, run_with_pair
 
@@ -50,6 +51,19 @@ async def test_shorter_chain_passes_only_with_the_chain_of_the_successor(pair):
     replaced_directory = await replace_orchestrator(pair)
     assert list_failed_checks(replaced_directory, *pair.directories) == set()
     assert list_failed_checks(replaced_directory, pair.directories[1]) == {"agreement"}
+
+
+@run_with_pair
+async def test_coordinator_that_was_replaced_before_its_first_record_adds_its_seeds(pair):
+    replaced_directory = await replace_orchestrator(pair)
+    for path in replaced_directory.glob("chain.sqlite*"):
+        path.unlink()
+    with closing(SeedFingerprintLog(replaced_directory)) as log:
+        seed = log.generate_seed()
+        assert list_failed_checks(replaced_directory, *pair.directories) == set()
+        assert list_failed_checks(replaced_directory, pair.directories[1]) == {"directory"}
+        log.append_seed(seed)
+    assert list_failed_checks(replaced_directory, *pair.directories) == {"randomness"}
 
 
 @run_with_pair

@@ -9,6 +9,7 @@ import json
 import os
 import re
 import shutil
+from contextlib import closing
 from pathlib import Path
 
 import blake3
@@ -20,8 +21,9 @@ from cluster.compatibility.archives import FIXTURE_DIRECTORY, RUNS, extract_arch
 from duotrain.audit.evidence_file import compute_node_hash, encode_evidence, read_evidence_file
 from duotrain.audit.signing import SIGNATURE_PURPOSE
 from duotrain.commit.chain import create_entry
+from duotrain.commit.fingerprints import SeedFingerprintLog
 from duotrain.commit.record import decode_record, encode_record
-from duotrain.commit.silo_head import read_current_slot
+from duotrain.commit.silo_head import SiloHead, read_current_slot
 from duotrain.config.consortium import Silo, load_consortium, write_consortium
 from duotrain.config.run_table import RunTable
 from duotrain.model_file import MODEL_FILE_NAME, read_model, save_model
@@ -289,7 +291,7 @@ def test_model_is_verified_only_with_the_pass_of_every_bank(run):
     ids=str,
 )
 def test_one_bank_with_another_result_fails_the_audit(run, invoke, fields):
-    run.store_results()
+    run.store_results(*run.bank_names[1:])
     run.store_results(BANK, **fields)
     for arguments in run.write_files(), [*run.write_files(), *TRUST_OPTIONS], ["--run-dir", RUN]:
         result = run.read_audit(*arguments)
@@ -385,25 +387,93 @@ def test_evidence_that_a_rewind_of_the_consortium_file_discarded_fails(run):
             assert (result["checks"], result["is_verified"]) == (expected, not expected)
 
 
+def append_records(node, kinds=("step", "export"), **fields):
+    entries = node.chain.entries
+    for kind in kinds:
+        template = next(x for x in reversed(entries) if x.header.kind == kind)
+        record = msgspec.structs.replace(
+            decode_record(template.encoded),
+            index=len(entries),
+            step=entries[-1].header.step + (kind == "step"),
+            parent_hash=entries[-1].record_hash,
+            attempt=os.urandom(16),
+            seed_hashes=tuple(os.urandom(len(x)) for x in template.header.seed_hashes),
+            **fields,
+        )
+        entries.append(create_entry(encode_record(record), 0.0))
+    node.chain = node.chain._replace(confirmed_count=len(entries))
+
+
+@pytest.mark.parametrize(("has_server", "rewind_count"), [(True, 0), (True, 1), (False, 1)])
+def test_later_evidence_does_not_vouch_for_a_discarded_model(run, has_server, rewind_count):
+    """The consortium file precedes the rewind. Release 0.3.0 wrote no count for a bank."""
+    run.store_results()
+    paths, heads = run.write_files()[2:], []
+
+    def replace_last_records(node):
+        del node.chain.entries[-2:]
+        append_records(node, ["step"] * 5, rewind_count=rewind_count)
+        heads.append(node.chain.entries[-1])
+        node.statement["head_hash"] = heads[0].record_hash.hex()
+
+    def advance_head(node):
+        header, head_hash = heads[0].header, heads[0].record_hash
+        node.silo_head = SiloHead(header.index, header.step, head_hash)
+        node.statement |= {"head_hash": head_hash.hex(), "rewind_count": rewind_count}
+        node.collected_at += 1
+
+    paths += [write_edited_evidence("helper", "later.json", replace_last_records)] * has_server
+    paths += [write_edited_evidence(x, f"{x}-later.json", advance_head) for x in run.bank_names]
+    result = run.read_audit(*paths, *TRUST_OPTIONS, "--model", MODEL_PATH)
+    assert result["checks"] == {"model", "silo_head" if has_server else "agreement"}
+    assert (result["model"], result["is_verified"]) == (None, False)
+
+
+def test_chain_that_a_bank_has_accepted_after_a_rewind_is_current(run):
+    run.store_results()
+    paths, consortium = run.write_files(), load_consortium(CONSORTIUM_PATH)
+    table = consortium.run.add_rewind(1, read_current_slot(RUN / BANK).setup_hash.hex(), None)
+    write_consortium(CONSORTIUM_PATH, msgspec.structs.replace(consortium, run=table))
+    write_edited_evidence(BANK, f"{BANK}.json", lambda x: x.statement.update(rewind_count=1))
+    assert run.read_audit(*paths, *TRUST_OPTIONS)["is_verified"]
+
+
+def test_parties_may_have_equal_hosts_and_paths(run):
+    run.store_results()
+    paths = run.write_files()
+    expected = run.read_audit(*paths, *TRUST_OPTIONS)
+    for path in paths:
+        write_edited_evidence(Path(path).stem, path, lambda x: vars(x).update(directory_id="00"))
+    assert run.read_audit(*paths, *TRUST_OPTIONS) == expected
+
+
+def test_restored_directory_is_no_second_server_and_shares_only_the_start_of_its_seeds(run):
+    directories = RUN / "helper", shutil.copytree(RUN / "helper", Path("copies", "helper"))
+    with (
+        closing(SeedFingerprintLog(directories[0])) as first,
+        closing(SeedFingerprintLog(directories[1])) as second,
+    ):
+        first.generate_seed()
+        second.generate_seed()
+        result = run.read_audit(*directories)
+        assert (result["checks"], result["chain_count"]) == (set(), 1)
+        second.append_seed(first.generate_seed())
+    assert run.read_audit(*directories)["checks"] == {"randomness"}
+
+
+def test_consortium_file_of_the_next_run_is_not_the_default(run, invoke):
+    run.write_files()
+    consortium = load_consortium(CONSORTIUM_PATH)
+    changes = {"run": RunTable("next"), "silos": consortium.silos[:-1]}
+    write_consortium(CONSORTIUM_PATH, msgspec.structs.replace(consortium, **changes))
+    assert run.read_audit(RUN / BANK)["checks"] == set()
+    outcome = invoke("report", RUN / BANK, "--with", f"{run.bank_names[-1]}.json")
+    assert "pass that run's consortium file as --consortium" in outcome.get_error()
+
+
 def test_earlier_release_is_not_the_newest_model(run, invoke):
     run.store_results()
     paths = run.write_files()
-
-    def append_records(node):
-        entries = node.chain.entries
-        for kind in "step", "export":
-            template = next(x for x in reversed(entries) if x.header.kind == kind)
-            record = msgspec.structs.replace(
-                decode_record(template.encoded),
-                index=len(entries),
-                step=entries[-1].header.step + (kind == "step"),
-                parent_hash=entries[-1].record_hash,
-                attempt=os.urandom(16),
-                seed_hashes=tuple(os.urandom(len(x)) for x in template.header.seed_hashes),
-            )
-            entries.append(create_entry(encode_record(record), 0.0))
-        node.chain = node.chain._replace(confirmed_count=len(entries))
-
     paths = [write_edited_evidence("helper", "later.json", append_records), *paths[2:]]
     result = run.read_audit(*paths, *TRUST_OPTIONS)
     assert (result["checks"], result["is_verified"]) == (set(), False)
