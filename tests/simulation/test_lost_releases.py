@@ -4,13 +4,13 @@ import pytest
 from msgspec.structs import replace
 
 from duotrain.errors import ConfigError, HaltError
-from duotrain.protocol import release_policy
 from duotrain.runtime.options import NodeOptions
 from simulation import world as world_module
 from simulation.disk_image import DiskImage
 from simulation.scripted import ViolationError, start_run
 from simulation.test_rewinds import settle_commits
 from support.mutation import Edit, apply_edits
+from support.release_harness import remove_minimums
 
 STEP_COUNT = 12
 
@@ -129,8 +129,7 @@ def test_only_the_mutant_releases_an_unapproved_model(monkeypatch, schedule):
         return NodeOptions(*arguments, **options | {"allows_gradient_sharing": False})
 
     monkeypatch.setattr(world_module, "NodeOptions", create_options)
-    monkeypatch.setattr(release_policy, "MIN_PRIVATE_STEP_COUNT", 0)
-    monkeypatch.setattr(release_policy, "MIN_PRIVATE_ROW_COUNT", 0)
+    remove_minimums(monkeypatch)
     run_script(schedule)
     with apply_edits([MUTANT_BY_SCHEDULE[schedule]]), pytest.raises(ViolationError, match="P6"):
         run_script(schedule)

@@ -14,7 +14,6 @@ from duotrain.coordinator.planning.planner import StragglerPolicy
 from duotrain.coordinator.planning.progress_watchdog import MIN_ATTEMPT_TIMEOUT_SECONDS
 from duotrain.coordinator.range_checks import RangeChecks
 from duotrain.errors import RangeError
-from duotrain.protocol import release_policy
 from duotrain.protocol.messages import ModelExport
 from duotrain.runtime.options import NodeOptions
 from duotrain.silo.attempt import SiloAttempt
@@ -31,6 +30,7 @@ from simulation.scenario import SERVER_NAMES, SILO_NAMES
 from simulation.schedule import run_schedule
 from simulation.scripted import ViolationError, start_run
 from simulation.test_failover import remove_delay_outliers  # noqa: F401
+from support.release_harness import remove_minimums
 
 POLICIES = ["wait", "defer"]
 PAUSE_SECONDS = 2.0
@@ -83,8 +83,7 @@ def test_validation_that_a_rewind_lost_stops_the_uploads_ahead_only_without_cons
         return NodeOptions(*arguments, **options | {"allows_gradient_sharing": has_consent})
 
     monkeypatch.setattr(world, "NodeOptions", create_options)
-    monkeypatch.setattr(release_policy, "MIN_PRIVATE_STEP_COUNT", 0)
-    monkeypatch.setattr(release_policy, "MIN_PRIVATE_ROW_COUNT", 0)
+    remove_minimums(monkeypatch)
     monkeypatch.setattr(SiloAttempt, "_check_release", lambda attempt: None)
     with start_run(model="private") as run:
         run.advance_by(2)
@@ -274,8 +273,7 @@ def test_stored_run_with_validations_at_the_banks_ends_without_consent(monkeypat
     commit_record, is_held = CoordinatorAttempt.commit_record, True
     monkeypatch.setattr(CoordinatorAttempt, "commit_record", commit_until_stop_step)
     monkeypatch.setattr(RunRules, "has_integer_loss", False)
-    monkeypatch.setattr(release_policy, "MIN_PRIVATE_STEP_COUNT", 0)
-    monkeypatch.setattr(release_policy, "MIN_PRIVATE_ROW_COUNT", 0)
+    remove_minimums(monkeypatch)
     with start_run(model="private", validation_interval=2) as run:
         run.advance_by(stop_step)
         monkeypatch.setattr(world, "NodeOptions", create_options)

@@ -5,6 +5,7 @@ import shutil
 
 from duotrain.commit.record import EMPTY_CHAIN_HASH, SERVER_NAMES
 from duotrain.model_file import read_result
+from duotrain.training import release_bound
 from support.cluster_harness import create_workspace
 from support.fault_injection import runner
 
@@ -17,6 +18,11 @@ REFUSING_NODES = [
     ("ignore_consent_at_servers", REFUSING_NAME),
 ]
 """Each planted bug, and the node that must then refuse by itself."""
+
+
+def remove_minimums(monkeypatch):
+    for name in "MIN_STEP_COUNT", "MIN_ROW_COUNT", "MIN_CLASS_ROW_COUNT":
+        monkeypatch.setattr(release_bound, name, 0)
 
 
 def start_until_step(run, step, *absent_names):

@@ -352,6 +352,10 @@ class Helper:
             )
             parent = self._gate.get_head()
         self._gate.check_consent(attempt.kind, parent)
+        if attempt.has_every_consent:  # A restarted bank's hello can reach the orchestrator first.
+            await context.changes.wait_until(
+                lambda: self._gate.has_every_consent(attempt.kind, attempt.step)
+            )
         job, has_validation_rows = context.model.job, any(context.silos.validation_counts)
         if attempt.kind not in list_next_kinds(job, parent, has_validation_rows, may_release=True):
             refuse_attempt(attempt, f"the job has no such record after a {parent.kind} record")

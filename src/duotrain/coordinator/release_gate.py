@@ -23,10 +23,11 @@ from duotrain.protocol.release_policy import (
     check_release_step,
     check_rows_after_release,
     check_step_after_validation,
-    describe_shortfall,
+    compute_inputs_hash,
     is_release,
     is_release_step,
     may_have_lost_release,
+    omits_validation,
     refuse_second_release,
     repeats_release,
     requires_consent,
@@ -34,6 +35,7 @@ from duotrain.protocol.release_policy import (
 )
 from duotrain.runtime.run_end import wait_until_idle
 from duotrain.training.passes import ROW_KINDS
+from duotrain.training.release_bound import describe_shortfall
 from duotrain.training.schedule import ChainHead, Kind, get_next_kind
 
 
@@ -89,7 +91,14 @@ class ReleaseGate:
         elif kind == "setup":
             self._check_minimums(self._context.model.job.training.steps)
         if may_have_lost_release(run := self._context.ledger.run):
-            check_lost_release(job, run, kind, step, self._list_refusing_names())
+            names, releases = self._list_refusing_names(), self._list_rewound_releases()
+            is_presented = any(release.step == run.lost_release_step for release in releases)
+            check_lost_release(job, run, kind, step, names, is_presented)
+
+    def has_every_consent(self, kind: Kind, step: int) -> bool:
+        """Return the value of that field of an attempt."""
+        is_checked = self._is_private and is_release(self._context.model.job, kind, step)
+        return is_checked and not self._list_refusing_names()
 
     def check_stop_step(self, stop_step: int) -> None:
         """Raise an error before the silos send any row toward an export that would be refused.
@@ -108,23 +117,27 @@ class ReleaseGate:
 
     def refuses_validation(self, step: int) -> bool:
         """Return whether some bank contributes no rows at step, because another model exists,
-        or because the validation of a stored run would give the banks their logits."""
-        has_other_model = step > self._released_step or self._list_rewound_releases()
+        or could follow the validation, or because that of a stored run would give out logits."""
+        job, releases = self._context.model.job, self._list_rewound_releases()
+        has_other_model = step > self._released_step or releases
         has_logits = self._is_private and sends_logits(self._context.model, "validation")
         needs_consent = has_logits or (self._released_step and has_other_model)
-        return bool(needs_consent and self._list_refusing_names())
+        may_differ = any(item.step == step and omits_validation(job, item) for item in releases)
+        return bool((needs_consent or may_differ) and self._list_refusing_names())
 
     def list_required_names(self, step: int) -> list[str]:
         """Return the absent banks that an export at step waits for.
 
-        A bank with another `[run]` table has not approved it. After a rewind, any bank may have an
-        early model that no present bank remembers. Such a bank has refused the later steps.
+        A bank with another `[run]` table has not approved it. Unless the table states what a
+        rewind has lost, any bank may have an early model that no present bank remembers.
         """
         context, names = self._context, self._context.silos.get_unseen_names()
         if 0 < step == self._released_step:
             return []
         is_early = self._is_private and 0 < step < context.model.job.training.steps
-        if is_early and context.ledger.run.rewind_count and not self._list_rewound_releases():
+        run = context.ledger.run
+        is_unstated = run.rewind_count and run.lost_release_step is None
+        if is_early and is_unstated and not self._list_rewound_releases():
             return names
         return [name for name in names if name in context.other_table_names]
 
@@ -136,7 +149,7 @@ class ReleaseGate:
         releases = self._list_rewound_releases()
         return bool(
             describe_shortfall(job, step, context.silos.layout.stream.training_row_count)
-            or not is_release_step(job, context.ledger.run, step)
+            or not is_release_step(job, context.ledger.run, step, has_stopped=True)
             or context.ledger.run.lost_release_step not in (None, 0, step)
             or any(release.parent_hash != context.ledger.head_hash for release in releases)
         )
@@ -149,7 +162,9 @@ class ReleaseGate:
         }
         names = [name for name in self._list_refusing_names() if name not in holder_names]
         self._check_minimums(step)
-        check_release_step(self._context.model.job, self._context.ledger.run, step, names)
+        job, run = self._context.model.job, self._context.ledger.run
+        # Before run.release_step, the helper then waits for a bank's report of early stopping.
+        check_release_step(job, run, step, names, has_stopped=True)
 
     def _check_minimums(self, step: int) -> None:
         row_count = self._context.silos.layout.stream.training_row_count
@@ -160,19 +175,27 @@ class ReleaseGate:
         row_count = context.silos.layout.stream.training_row_count
         return RunTerms(context.model.job, context.ledger.run, row_count)
 
-    def _get_ancestors(self, parent_hash: bytes) -> Ancestors:
-        ledger = self._context.ledger
+    def _get_ancestors(self, release: ModelExport, parent_hash: bytes) -> Ancestors:
+        ledger, job = self._context.ledger, self._context.model.job
         setup_attempt = ledger.get_record(0).attempt if ledger.record_count else b""
         step_record = ledger.get_latest("step")
         step_hash = compute_record_hash(step_record) if step_record else b""
-        return Ancestors(setup_attempt, get_chain_head(ledger.head).step, step_hash, parent_hash)
+        head, has_same_inputs = get_chain_head(ledger.head), False
+        if setup_attempt != release.setup_attempt and ledger.run.lost_release_step != 0:
+            roster = self._context.silos.roster.create_entries(release.setup_attempt)
+            has_same_inputs = compute_inputs_hash(job, roster) == release.inputs_hash
+        is_validated = (head.kind, head.step) == ("validation", release.step)
+        return Ancestors(
+            setup_attempt, head.step, step_hash, parent_hash, is_validated, has_same_inputs
+        )
 
     def _check_rewound_releases(self, kind: Kind, step: int, parent_index: int | None) -> None:
         ledger, job = self._context.ledger, self._context.model.job
         for release in self._list_rewound_releases():
             names = self._list_refusing_names()
             is_head = parent_index == ledger.record_count - 1
-            ancestors = self._get_ancestors(ledger.head_hash if is_head else EMPTY_CHAIN_HASH)
+            parent_hash = ledger.head_hash if is_head else EMPTY_CHAIN_HASH
+            ancestors = self._get_ancestors(release, parent_hash)
             if names and not repeats_release(job, release, kind, step, ancestors):
                 refuse_second_release(self._get_terms(), release, ancestors, names)
 
@@ -237,7 +260,10 @@ class ReleaseGate:
             if set(names) <= self._context.other_table_names:
                 reason += ", whose consortium file has another [run] table"
             else:
-                reason = f"after a rewind, {reason}, which may have a model that the servers lost"
+                reason = (
+                    f"after a rewind, {reason}, which may have a model that the servers lost; if "
+                    "no bank has one, repeat `duotrain rewind` with --lost-release 0"
+                )
             self._context.monitor.record_event("warning", reason=reason)
             await wait_until_idle(
                 lambda: is_waiting_useful() or self.list_required_names(head.step), timeout_seconds

@@ -13,18 +13,26 @@ from duotrain.compatibility.row_fingerprints import (
 )
 from duotrain.config.job import Job
 from duotrain.data.cell_forms import ColumnForm
+from duotrain.data.class_counts import (
+    CLASS_COUNT,
+    WEIGHT_BIN_COUNT,
+    count_class_rows,
+    find_positive_rows,
+)
 from duotrain.data.weight_totals import WeightTotals
 from duotrain.ring.types import Floats
 
 
 class InputSummary(msgspec.Struct, frozen=True):
-    """A function of a table's input columns and row weights.
+    """A function of a table's input columns, labels and row weights.
 
     Attributes:
         populated_columns: Those in which some cell gives the model another input than null does.
         row_hash: From `extend_row_hash`, or 0 if the run has no row fingerprint.
         weight_totals: Of the rows that are not held out. All are 0 without `data.weight`.
         column_forms: The forms of the categorical columns' cells, which their indexes lack.
+        class_counts: From `count_class_rows`, of the rows that are not held out.
+        validation_positive_count: The positive rows that are held out, or in the validation file.
     """
 
     populated_columns: frozenset[str] = frozenset()
@@ -32,6 +40,8 @@ class InputSummary(msgspec.Struct, frozen=True):
     row_count: int = 0
     weight_totals: WeightTotals = WeightTotals()
     column_forms: frozenset[ColumnForm] = frozenset()
+    class_counts: tuple[int, ...] = (0,) * CLASS_COUNT * WEIGHT_BIN_COUNT
+    validation_positive_count: int = 0
 
     def add_values(
         self, job: Job, values: Floats, is_held_out: NDArray[np.bool_] | None = None
@@ -47,13 +57,25 @@ class InputSummary(msgspec.Struct, frozen=True):
         if count_fingerprints(job):
             inputs = [values[index] for index in list_fingerprint_columns(job)]
             row_hash = extend_row_hash(self.row_hash, self.row_count, inputs)
-        totals = self.weight_totals
+        totals, labels, weights = self.weight_totals, columns[job.data.label], None
+        is_held_out = np.zeros(len(labels), bool) if is_held_out is None else is_held_out
         if job.data.weight:
-            weights = columns[job.data.weight]
-            totals = totals.add_weights(
-                job, weights if is_held_out is None else weights[~is_held_out]
-            )
-        return InputSummary(populated_columns, row_hash, self.row_count + values.shape[1], totals)
+            weights = columns[job.data.weight][~is_held_out]
+            totals = totals.add_weights(job, weights)
+        class_counts = count_class_rows(job, labels[~is_held_out], weights)
+        positive_count = int(find_positive_rows(job, labels[is_held_out]).sum())
+        return InputSummary(
+            populated_columns,
+            row_hash,
+            self.row_count + len(labels),
+            totals,
+            class_counts=tuple(map(operator.add, self.class_counts, class_counts)),
+            validation_positive_count=self.validation_positive_count + positive_count,
+        )
+
+    def add_validation_file(self, file: "InputSummary") -> "InputSummary":
+        count = self.validation_positive_count + sum(file.class_counts[WEIGHT_BIN_COUNT:])
+        return msgspec.structs.replace(self, validation_positive_count=count)
 
     def add_summary(self, later: "InputSummary") -> "InputSummary":
         """Return the summary after the rows of `later`."""
@@ -62,6 +84,9 @@ class InputSummary(msgspec.Struct, frozen=True):
             join_row_hashes(self.row_hash, self.row_count, later.row_hash),
             self.row_count + later.row_count,
             WeightTotals(*map(operator.add, self.weight_totals, later.weight_totals)),
+            class_counts=tuple(map(operator.add, self.class_counts, later.class_counts)),
+            validation_positive_count=self.validation_positive_count
+            + later.validation_positive_count,
         )
 
 

@@ -1,6 +1,7 @@
 """The checks of one party. None of them changes the run, and the nodes may be running."""
 
 import asyncio
+import math
 import os
 import shutil
 import statistics
@@ -47,7 +48,6 @@ from duotrain.preflight.measurements import (
 from duotrain.preflight.throughput_estimate import StepPredictor
 from duotrain.protocol.data_messages import Message
 from duotrain.protocol.release_policy import (
-    MIN_PRIVATE_ROW_COUNT,
     check_gradient_sharing,
     check_job_size,
     check_plaintext,
@@ -72,6 +72,7 @@ from duotrain.storage.state_directory import translate_os_errors
 from duotrain.system.exit_status import is_transient_error
 from duotrain.training.continued_runs.warm_start import check_output_directories
 from duotrain.training.model import SplitModel
+from duotrain.training.release_bound import MIN_ROW_COUNT, count_release_minimum
 from duotrain.training.silo_rows.silo_data import DataSummary, SiloData
 from duotrain.training.silo_rows.silo_profile import (
     has_other_row_counts,
@@ -207,10 +208,13 @@ class Preflight:
             row_count = round(row_count * (1 - job.data.validation_fraction))
         elif step:
             message += (
-                f"; the banks need {MIN_PRIVATE_ROW_COUNT:,} training rows in all, "
+                f"; the banks need {MIN_ROW_COUNT:,} training rows in all, "
                 "which --total-rows checks"
             )
         check_job_size(job, step, row_count)
+        if row_count and step:
+            minimum = math.ceil(count_release_minimum(job, step, row_count))
+            message += f"; the setup needs {minimum:,} rows of each class without any one bank's"
         return message
 
     def _check_certificates(self) -> Iterator[CheckResult]:

@@ -61,6 +61,7 @@ class Attempt(msgspec.Struct, frozen=True):
     that of a continued run, up to step 1.
     In a top-up, kept_silos compute nothing, and the workers take their terms from base_id.
     With has_direct_reveals, a silo that is not slow gets each result as one share per server.
+    has_every_consent is set only in a private job's release, which then needs no minimum.
     """
 
     id: bytes
@@ -83,6 +84,7 @@ class Attempt(msgspec.Struct, frozen=True):
     base_id: bytes = b""
     kept_silos: list[int] = []
     has_direct_reveals: bool = False
+    has_every_consent: bool = False
 
     def reveals_directly(self, silo_index: int) -> bool:
         """That saves the servers a round and its bytes, and doubles the silo's download."""
@@ -112,6 +114,8 @@ class ModelExport(msgspec.Struct, frozen=True):
     setup_attempt is the attempt of that chain's first record, or empty if it is not known. If
     record_hash equals parent_hash, the record is the validation that the export will follow.
     Only then, step_hash is the hash of the step record whose weights it validated.
+    inputs_hash is from `compute_inputs_hash`. is_validated is whether the step's validation
+    precedes its first export, or None if that is not known.
     """
 
     step: int
@@ -120,6 +124,8 @@ class ModelExport(msgspec.Struct, frozen=True):
     parent_hash: bytes = b""
     setup_attempt: bytes = b""
     step_hash: bytes = b""
+    inputs_hash: bytes = b""
+    is_validated: bool | None = None
 
     @property
     def is_validation(self) -> bool:

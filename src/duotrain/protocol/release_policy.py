@@ -1,28 +1,36 @@
 """Promise P6: what a bank must allow, and at which steps the model may be released."""
 
+import math
 from collections.abc import Sequence
 from typing import NamedTuple, NoReturn
 
-from duotrain.config.job import CrossEntropySpec, Job
+import msgspec
+from blake3 import blake3
+
+from duotrain.commit.record import RosterEntry
+from duotrain.config.job import CrossEntropySpec, Job, MseSpec
 from duotrain.config.run_table import RunTable
 from duotrain.data.weight_totals import WeightTotals, get_min_weight
 from duotrain.errors import ConfigError
 from duotrain.protocol.failures import RunHalted
 from duotrain.protocol.messages import ModelExport, SiloHello
+from duotrain.training.class_minimums import ClassComparison
 from duotrain.training.model import SplitModel
+from duotrain.training.release_bound import (
+    count_job_minimum,
+    count_release_minimum,
+    describe_shortfall,
+    get_earliest_end_step,
+    list_model_bounds,
+)
 from duotrain.training.schedule import ChainHead, Kind, get_next_kind
 
 SHARING_OPTION = "--allow-gradient-sharing"
 VALIDATION_OPTION = "--allow-intermediate-validation"
 PLAINTEXT_OPTION = "--allow-plaintext"
 
-MIN_PRIVATE_STEP_COUNT = 1_000
-MIN_PRIVATE_ROW_COUNT = 100_000
-"""With fewer steps or distinct training rows, a model minus its initial weights is close to one
-gradient, so its release needs every bank's consent. See journal/release-minimums.md."""
-
 FRACTION_DIGIT_COUNT = 3
-"""Two fractions then differ by about 100 or more of MIN_PRIVATE_ROW_COUNT rows."""
+"""Two fractions then differ by about 100 or more of `release_bound.MIN_ROW_COUNT` rows."""
 
 _EVALUATION_DISCLOSURE = (
     "this run gives the banks exact metrics of a model that it has not trained, and the difference "
@@ -32,14 +40,6 @@ _EVALUATION_DISCLOSURE = (
 
 def is_validation_due(job: Job, step: int) -> bool:
     return job.validation.interval is not None and step % job.validation.interval == 0
-
-
-def get_earliest_end_step(job: Job) -> int:
-    """Return the first step at which the job itself may end, by early stopping or by its steps."""
-    interval, stopping = job.validation.interval, job.validation.early_stopping
-    if interval is None or stopping is None:
-        return job.training.steps
-    return min((stopping.patience + 1) * interval, job.training.steps)  # The first one improves.
 
 
 def is_release(job: Job, kind: Kind, step: int) -> bool:
@@ -140,47 +140,12 @@ def _check_intermediate_validation(job: Job, is_allowed: bool) -> None:
         )
 
 
-def describe_shortfall(job: Job, step: int, training_row_count: int | None) -> str | None:
-    """Return why the model of step is below the minimums, or None. That of step 0 is public.
-
-    training_row_count is the total of all banks, or None if it is unknown.
-    """
-    subject, best_step = "a model", _get_earliest_model_step(job, step)
-    if best_step < step:
-        subject, step = "with validation.release_best, the first validation's model", best_step
-    row_count = _count_distinct_rows(job, step, training_row_count)
-    if not step or (step >= MIN_PRIVATE_STEP_COUNT and row_count >= MIN_PRIVATE_ROW_COUNT):
-        return None
-    return (
-        f"{subject} of {step:,} step(s) and at most {row_count:,} distinct rows is below the "
-        f"minimum of {MIN_PRIVATE_STEP_COUNT:,} steps and {MIN_PRIVATE_ROW_COUNT:,} rows"
-    )
-
-
-def _get_earliest_model_step(job: Job, step: int) -> int:
-    """Return the first step whose weights a release at step can have."""
-    return min(step, job.validation.interval or step) if job.validation.release_best else step
-
-
-def _count_distinct_rows(job: Job, step: int, training_row_count: int | None) -> int:
-    """A continued run starts within an epoch, so the next one repeats an expected share of rows."""
-    drawn_count = step * job.training.batch_size
-    if training_row_count is None:
-        return drawn_count
-    if not training_row_count:
-        return 0
-    position = job.training.get_total_step(0) * job.training.batch_size % training_row_count
-    first_count = min(drawn_count, training_row_count - position)
-    second_count = min(drawn_count - first_count, training_row_count)
-    return first_count + second_count * (training_row_count - first_count) // training_row_count
-
-
 def check_job_size(job: Job, step: int, training_row_count: int | None = None) -> None:
     """Raise ConfigError if a bank without SHARING_OPTION refuses the model of step."""
     if shortfall := describe_shortfall(job, step, training_row_count):
         raise ConfigError(
-            f"{shortfall}, so the other banks could recover this bank's rare rows from it; train "
-            f"with more steps or rows, or pass {SHARING_OPTION} if this bank accepts it"
+            f"{shortfall}, so the other banks could recover this bank's rare rows from it; change "
+            f"the job, use more rows, or pass {SHARING_OPTION} if this bank accepts it"
         )
 
 
@@ -191,23 +156,42 @@ def check_minimums(
     if refusing_names and (shortfall := describe_shortfall(job, step, training_row_count)):
         raise RunHalted(
             f"{shortfall}, so it would expose rows of {', '.join(refusing_names[:5])} to the other "
-            f"banks; use more steps or rows, or have every bank connect with {SHARING_OPTION}"
+            f"banks; change the job, use more steps or rows, or have every bank connect with "
+            f"{SHARING_OPTION}"
         )
 
 
-def check_weighted_minimum(
-    job: Job, step: int, totals: WeightTotals, refusing_names: Sequence[str]
+def check_setup_minimums(
+    terms: "RunTerms", step: int, totals: WeightTotals | None, comparison: ClassComparison | None
 ) -> None:
-    """Like `check_minimums`, without the rows whose weight is too small to hide other rows."""
-    row_count = totals.count_significant_rows(
-        _count_distinct_rows(job, _get_earliest_model_step(job, step), totals.row_count)
-    )
-    try:
-        check_minimums(job, step, row_count, refusing_names)
-    except RunHalted as error:
+    """Raise RunHalted if the setup's results put a release at step below the minimums.
+
+    Only the banks have these results. Each applies them unless every bank consents.
+    """
+    job, _, row_count = terms
+    if not (bounds := list_model_bounds(job, step, row_count)):
+        return
+    remedy = f"use more steps or rows, or have every bank connect with {SHARING_OPTION}"
+    significant_count = totals.count_significant_rows(bounds[0].row_count) if totals else None
+    if significant_count is not None and (
+        shortfall := describe_shortfall(job, step, significant_count)
+    ):
         raise RunHalted(
-            f"without the rows whose data.weight is below {get_min_weight(job):g}, {error}"
-        ) from None
+            f"without the rows whose data.weight is below {get_min_weight(job):g}, {shortfall}, "
+            f"so it would expose rows to the other banks; {remedy}"
+        )
+    minimum = count_release_minimum(job, step, row_count)
+    if comparison and minimum > comparison.factor * count_job_minimum(job, row_count):
+        classes = "of each class"
+        if isinstance(job.model.loss, MseSpec):
+            classes = "on each side of loss.target_mean"
+        if job.data.weight:
+            classes += ", counted by data.weight relative to the largest"
+        raise RunHalted(
+            f"a model of {step:,} step(s) is below the minimum, so it would expose rare rows to "
+            f"the other banks: it needs about {math.ceil(minimum):,} training rows {classes}, "
+            f"without those of any one bank; {remedy}"
+        )
 
 
 def check_steps_option(job: Job, run: RunTable, stop_step: int | None) -> None:
@@ -226,25 +210,30 @@ def check_steps_option(job: Job, run: RunTable, stop_step: int | None) -> None:
         )
 
 
-def is_release_step(job: Job, run: RunTable, step: int) -> bool:
+def is_release_step(job: Job, run: RunTable, step: int, has_stopped: bool = False) -> bool:
     """Return whether the job or the table approves the model of step.
 
     In a new run the servers' --steps does not, because only state directories would remember it.
+    has_stopped means that early stopping has ended the run.
     """
+    may_stop = step >= get_earliest_end_step(job) and is_validation_due(job, step)
     if run.release_step is not None:
-        return step == run.release_step
-    if step >= get_earliest_end_step(job) and is_validation_due(job, step):
-        return True  # Early stopping may end the run here.
+        return step == run.release_step or (may_stop and has_stopped and step < run.release_step)
+    if may_stop:
+        return True
     allows_any_step = run == RunTable() and not job.get_rules().requires_release_step
     return allows_any_step or step in (0, job.training.steps)
 
 
-def check_release_step(job: Job, run: RunTable, step: int, refusing_names: Sequence[str]) -> None:
+def check_release_step(
+    job: Job, run: RunTable, step: int, refusing_names: Sequence[str], has_stopped: bool
+) -> None:
     """Raise RunHalted if a private job must not release the model of step.
 
     Every bank's consent overrides the default of run.release_step, but not an explicit value.
     """
-    if not is_release_step(job, run, step) and (refusing_names or run.release_step is not None):
+    is_approved = is_release_step(job, run, step, has_stopped)
+    if not is_approved and (refusing_names or run.release_step is not None):
         raise RunHalted(
             f"the [run] table does not approve a release at step {step}; omit --steps, "
             f"or have every party run `duotrain consortium --release-step {step}`"
@@ -381,20 +370,27 @@ def may_have_lost_release(run: RunTable) -> bool:
 
 
 def check_lost_release(
-    job: Job, run: RunTable, kind: Kind, step: int, refusing_names: Sequence[str]
+    job: Job,
+    run: RunTable,
+    kind: Kind,
+    step: int,
+    refusing_names: Sequence[str],
+    is_presented: bool = True,
 ) -> None:
     """Raise RunHalted if the record can lead to another model than one that a rewind discarded.
 
-    Retraining repeats the lost steps only if their plans are final, and the first record, which
-    pins every bank's data, has survived. Other retraining needs run.lost_release_step = 0, because
-    the replicas that are connected may never have seen the release.
+    Retraining repeats the lost steps only if their plans are final. Other retraining needs
+    run.lost_release_step = 0, because the connected replicas may never have seen the release.
+
+    The table has neither the banks' inputs nor the choice of `release_best`. is_presented means
+    that `repeats_release` has compared them with a replica's release, which only a server can know.
     """
     lost_step = run.lost_release_step
     if not (refusing_names and may_have_lost_release(run)):
         return
-    can_differ = kind == "setup" or (kind == "step" and job.training.straggler_policy != "wait")
+    can_differ = kind in ("setup", "step") and job.training.straggler_policy != "wait"
     if lost_step is None:
-        if can_differ:
+        if can_differ or kind == "setup":
             raise RunHalted(
                 f"retraining after rewind {run.rewind_count} can give another model, and the [run] "
                 "table does not state whether a release was lost; ask every bank, and repeat "
@@ -407,21 +403,35 @@ def check_lost_release(
     else:
         is_repetition = kind == "checkpoint" or step in (0, lost_step)
         is_repetition |= not is_release(job, kind, step) and step < lost_step
-    if not is_repetition:
+    is_selection = job.validation.release_best and step and is_release(job, kind, step)
+    if not is_repetition or (not is_presented and (kind == "setup" or is_selection)):
+        remedy = "connect a replica that has it" if is_repetition else "keep the released model"
         raise RunHalted(
             f"run.lost_release_step is {lost_step}, and a second model would expose rows of "
-            f"{', '.join(refusing_names[:5])} to the other banks; keep the released model, or "
+            f"{', '.join(refusing_names[:5])} to the other banks; {remedy}, or "
             f"have every bank connect with {SHARING_OPTION}"
         )
 
 
+def compute_inputs_hash(job: Job, roster: Sequence[RosterEntry]) -> bytes:
+    """Under `wait`, two chains of a job have the same steps if this hash is equal."""
+    return blake3(msgspec.msgpack.encode((job.setup_version, roster))).digest()
+
+
 class Ancestors(NamedTuple):
-    """Identifies a new record's setup record, newest committed step record and parent."""
+    """Identifies a new record's setup record, newest committed step record and parent.
+
+    Attributes:
+        is_validated: Whether the validation of the rewound release's step has committed.
+        has_same_inputs: Whether a new setup record has the inputs of the rewound release.
+    """
 
     setup_attempt: bytes
     committed_step: int
     step_hash: bytes
     parent_hash: bytes
+    is_validated: bool
+    has_same_inputs: bool = False
 
 
 def repeats_release(
@@ -430,18 +440,28 @@ def repeats_release(
     """Return whether a record can lead to no other model than that of a rewound release.
 
     The same step record gives the same weights. Retraining repeats the steps only if their plans
-    are final and the first record, which pins every bank's data, is the same.
+    are final and every bank's inputs are the same. With `release_best`, the weights also depend on
+    whether the step's validation precedes its first export.
     """
-    setup_attempt, _, step_hash, parent_hash = ancestors
+    setup_attempt, _, step_hash, parent_hash, is_validated, has_same_inputs = ancestors
     if kind == "checkpoint" or (kind == "export" and parent_hash == release.parent_hash):
         return True
+    is_selection = job.validation.release_best and kind in ("validation", "export")
+    will_be_validated = is_validated or kind == "validation"
+    if is_selection and step == release.step and release.is_validated != will_be_validated:
+        return False
     if step_hash and (step, step_hash) == (release.step, release.step_hash):
         return kind in ("validation", "export")
-    has_same_setup = bool(setup_attempt) and setup_attempt == release.setup_attempt
-    if job.training.straggler_policy != "wait" or not has_same_setup or step > release.step:
+    has_same_inputs |= bool(setup_attempt) and setup_attempt == release.setup_attempt
+    if job.training.straggler_policy != "wait" or not has_same_inputs or step > release.step:
         return False
     is_scheduled = kind == "validation" and is_validation_due(job, step)
-    return kind == "step" or is_scheduled or step == release.step
+    return kind in ("setup", "step") or is_scheduled or step == release.step
+
+
+def omits_validation(job: Job, release: ModelExport) -> bool:
+    """Return whether a validation before the repeated export could select other weights."""
+    return bool(job.validation.release_best) and release.is_validated is False
 
 
 def refuse_second_release(
@@ -451,10 +471,11 @@ def refuse_second_release(
     refusing_names: Sequence[str],
 ) -> NoReturn:
     """ancestors is None if the second release has already committed."""
+    first_kind: Kind = "export" if omits_validation(terms.job, release) else "validation"
     can_repeat = (
         ancestors
         and ancestors.committed_step <= release.step
-        and repeats_release(terms.job, release, "validation", release.step, ancestors)
+        and repeats_release(terms.job, release, first_kind, release.step, ancestors)
     )
     subject, remedy = "model", "keep that model"
     if release.is_validation:

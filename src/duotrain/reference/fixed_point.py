@@ -177,9 +177,7 @@ class CentralRun:
 
     def write_outputs(self, directory: Path, step: int) -> dict[str, object]:
         port = PlainPort(self.model, "export", self._stored)
-        run_immediately(
-            port.run_tasks(step, self.silo_state.selects_current_weights("export", step))
-        )
+        run_immediately(port.run_tasks(step, self.silo_state.get_dealer_bit("export", step)))
         return self.silo_state.write_outputs(directory, port.get_released(), step)
 
     def write_bank_metrics(self, directory: Path) -> None:
@@ -251,7 +249,7 @@ class CentralRun:
                     keys.append_words(self.row_pool.copy_keys(span.stop - span.start))
 
         port = PlainPort(self.model, kind, self._stored, sum_rows, keys, self._remote_sum)
-        await port.run_tasks(step, self.silo_state.selects_current_weights(kind, step))
+        await port.run_tasks(step, self.silo_state.get_dealer_bit(kind, step))
         return port
 
     def _list_batch_rows(

@@ -34,9 +34,8 @@ from duotrain.protocol.release_policy import (
     check_minimums,
     check_release_step,
     check_rows_after_release,
+    check_setup_minimums,
     check_untrained_validation,
-    check_weighted_minimum,
-    get_earliest_end_step,
     is_release,
     refuse_second_release,
     repeats_release,
@@ -70,6 +69,7 @@ from duotrain.training.programs import (
     find_dealer_input,
     list_parameter_tasks,
 )
+from duotrain.training.release_bound import get_earliest_end_step
 from duotrain.training.row_memory import plan_chunks
 from duotrain.training.silo_rows.silo_data import SiloData
 
@@ -153,9 +153,9 @@ class SiloAttempt:
         sharing = TermSharing(context.model, attempt, root_seed, collectors)
         sharing.send_seeds(context.executors.link.rates)
         await self._start_rows()
-        if "is_best" in self._input_tasks:  # No attempt runs ahead of a validation.
-            is_best = context.follower.state.selects_current_weights(attempt.kind, attempt.step)
-            self._send_task_input("is_best", [int(is_best)])
+        if "dealer_bit" in self._input_tasks:  # No attempt runs ahead of a validation.
+            bit = context.follower.state.get_dealer_bit(attempt.kind, attempt.step)
+            self._send_task_input("dealer_bit", [int(bit)])
         self._open_window(sharing)
         timer = context.dealing_timer if attempt.kind == "step" else None
         if timer is not None:
@@ -423,12 +423,16 @@ class SiloAttempt:
         attempt, follower, options = self.attempt, self._context.follower, self._context.options
         if self._row_executors and follower.state.has_stopped:
             refuse_attempt(attempt, "early stopping has ended the run")
-        if options.allows_gradient_sharing:
-            return
         job, release, names = options.job, follower.releases.release, [options.identity.name]
         is_model_release = is_release(job, attempt.kind, attempt.step)
         row_count = self._context.layout.stream.training_row_count
-        terms = RunTerms(job, options.consortium.run, row_count)
+        run, state = options.consortium.run, follower.state
+        terms, setup = RunTerms(job, run, row_count), (state.weight_totals, state.class_comparison)
+        if options.allows_gradient_sharing:
+            is_new_model = is_model_release and not (release and release.step == attempt.step)
+            if is_new_model and self._context.model.is_private and not attempt.has_every_consent:
+                check_setup_minimums(terms, attempt.step, *setup)  # For the banks that do not.
+            return
         if self._row_executors:
             check_logits(terms, self._context.model, attempt.kind, follower.state.step, names)
             is_allowed = options.allows_intermediate_validation
@@ -439,18 +443,19 @@ class SiloAttempt:
                 check_rows_after_release(terms, release.step, follower.state.step, names)
             return
         if release:
-            ancestors = follower.get_ancestors()
+            # The servers compare the inputs, because only they have every bank's table digest.
+            has_same_inputs = run.lost_release_step == release.step
+            ancestors = follower.get_ancestors()._replace(has_same_inputs=has_same_inputs)
             if not repeats_release(job, release, attempt.kind, attempt.step, ancestors):
                 refuse_second_release(terms, release, ancestors, names)
         elif is_model_release:
-            check_release_step(job, options.consortium.run, attempt.step, names)
-        check_lost_release(job, options.consortium.run, attempt.kind, attempt.step, names)
+            check_release_step(job, run, attempt.step, names, state.has_stopped)
+        check_lost_release(job, run, attempt.kind, attempt.step, names)
         step = attempt.step if is_model_release else job.training.steps
         check_minimums(job, step, row_count, names)
-        if (totals := follower.state.weight_totals) is not None:
-            if not is_model_release:  # This bank may be absent at the release.
-                step = options.consortium.run.release_step or get_earliest_end_step(job)
-            check_weighted_minimum(job, step, totals, names)
+        if not is_model_release:  # Training toward a release that would be refused is useless.
+            step = min(run.release_step or step, get_earliest_end_step(job))
+        check_setup_minimums(terms, step, *setup)
 
     def _get_term(self, name: Sum) -> Words:
         context, kind = self._context, self.attempt.kind

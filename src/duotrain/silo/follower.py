@@ -15,7 +15,7 @@ from duotrain.commit.record import (
 from duotrain.commit.silo_head import SiloHeadStore
 from duotrain.errors import DiskFullError, HaltError
 from duotrain.protocol import messages
-from duotrain.protocol.release_policy import Ancestors, is_release
+from duotrain.protocol.release_policy import Ancestors, compute_inputs_hash, is_release
 from duotrain.protocol.sharing import draw_released_mask
 from duotrain.ring.lazy_words import LazyWords
 from duotrain.ring.prg import Seed
@@ -44,7 +44,7 @@ class SiloFollower:
         self.releases = ReleaseStore(state_directory, model.job, heads.get_run_id)
         self.replay = ReplayPlan()
         self.unmasker = PayloadUnmasker(model)
-        self.setup_attempt = self.setup_sum = b""
+        self.setup_attempt = self.setup_sum = self._inputs_hash = b""
         self._weight_record: Record | None = None  # The newest applied step or checkpoint.
         self._model = model
         self._storage_key = options.identity.storage_key
@@ -76,7 +76,22 @@ class SiloFollower:
         if record := self._weight_record:
             step_hash = compute_record_hash(record) if record.kind == "step" else record.parent_hash
         parent_hash = compute_record_hash(self.record) if self.record else EMPTY_CHAIN_HASH
-        return Ancestors(self.setup_attempt, self.state.step, step_hash, parent_hash)
+        is_validated = self.state.is_release_validated
+        return Ancestors(self.setup_attempt, self.state.step, step_hash, parent_hash, is_validated)
+
+    def _describe_release(self, record: Record) -> messages.ModelExport:
+        """Call after `state` has applied the record, which is an export or its validation."""
+        record_hash, is_export = compute_record_hash(record), record.kind == "export"
+        return messages.ModelExport(
+            record.step,
+            record.index,
+            record_hash,
+            record.parent_hash if is_export else record_hash,
+            self.setup_attempt,
+            b"" if is_export else self.get_ancestors().step_hash,
+            self._inputs_hash,
+            self.state.is_release_validated if record.index - self.index in (0, 1) else None,
+        )
 
     def get_report(self) -> messages.Applied:
         verified_index = self._verified_checkpoints.get_start_index()
@@ -149,6 +164,7 @@ class SiloFollower:
         match record.kind:
             case "setup":
                 self.setup_attempt, self.setup_sum = record.attempt, released.tobytes()
+                self._inputs_hash = compute_inputs_hash(self._model.job, record.roster)
                 self.state.apply_setup(released)
             case "step":
                 self.state.check_step(record.step - 1, allows_partial=True)
@@ -160,11 +176,11 @@ class SiloFollower:
                 self._load_checkpoint(record, released)
             case "validation":
                 if self._is_next_record(record):
+                    self.state.apply_validation(released, record.step)
                     if self._model.hides_logits and is_release(
                         self._model.job, record.kind, record.step
                     ):
-                        self.releases.store_validation(record, self.get_ancestors())
-                    self.state.apply_validation(released, record.step)
+                        self.releases.store_validation(self._describe_release(record))
                 self.outputs.add_summary(record.index, released, self.index)
                 self.validations.add_entry(record.attempt, record.step, released)
 
@@ -189,7 +205,7 @@ class SiloFollower:
         self.replay.logged_export_hash = compute_record_hash(record)
         skips_records = record.index < self.replay.checkpoint_index
         export = DeliveredExport(record, released, fingerprints, self.record)
-        self.outputs.store_export(export, self.setup_attempt, skips_records)
+        self.outputs.store_export(export, self._describe_release(record), skips_records)
 
     def _verify_checkpoint(self, record: Record, seeds: Sequence[Seed]) -> None:
         """Compute the stored payload from this silo's state, and compare it with the record."""

@@ -90,7 +90,7 @@ class OutputWriter:
         self._summaries = kept | {index: summary}
 
     def store_export(
-        self, export: DeliveredExport, setup_attempt: bytes, skips_records: bool
+        self, export: DeliveredExport, new_release: messages.ModelExport, skips_records: bool
     ) -> None:
         """Store the chain's newest export. With skips_records, a later checkpoint follows it."""
         record, applied = export.record, export.applied_record
@@ -99,8 +99,7 @@ class OutputWriter:
         is_consenting = self._options.allows_gradient_sharing
         is_protected = not is_consenting and release and record.step < release.step
         if record.step and not is_protected:  # The model of step 0 is known from the job.
-            hashes = record_hash, record.parent_hash, setup_attempt
-            release = messages.ModelExport(record.step, record.index, *hashes)
+            release = new_release
         self._releases.store_release(release, self._validations.count_entries(record.step))
         self._validations.write_entries()
         self._needs_replay = False

@@ -15,7 +15,7 @@ from duotrain.errors import RangeError
 from duotrain.mpc.engine import Engine, Shape, T
 from duotrain.nn.metrics.reduced_summary import reduce_histogram
 from duotrain.nn.metrics.sub_bins import reduce_sub_bins
-from duotrain.nn.metrics.summary import get_limb_layout
+from duotrain.nn.metrics.summary import count_histograms, get_limb_layout
 from duotrain.nn.optimizers.clipping import GradientClipper
 from duotrain.nn.optimizers.server import WEIGHT_ROW_COUNT, PartialUpdate
 from duotrain.ring.types import Words
@@ -28,7 +28,7 @@ Intermediate = Literal["masked_weights", "expanded_gradient"]
 """A value of a step's task that the next update reuses. Only the workers' cache holds it."""
 Input = Literal["state", "gradient", "clip_factor", Intermediate]
 Output = Literal["state", "export", "check_result", "clip_factor", "moments", "numerators"]
-DealerInput = Literal["silo_squares", "is_best"]
+DealerInput = Literal["silo_squares", "dealer_bit"]
 
 UPDATE_KINDS = ("step", "validation", "export")
 """The attempts that need the server weights, and so apply the newest step's gradient."""
@@ -251,7 +251,9 @@ def find_dealer_input(
     if task.program is compute_clip_factor and takes_silo_squares(model):
         return "silo_squares"
     if task.program is run_shard and is_selection_due(model.job, kind, step):
-        return "is_best"
+        return "dealer_bit"
+    if task.program is finish_summary and _takes_curve_bit(model, step):
+        return "dealer_bit"
     return None
 
 
@@ -288,11 +290,25 @@ async def finish_summary(context: TaskContext, engine: Engine[T], port: Paramete
     limbs = (await propagate_carries(engine, limbs.T, limb_bits)).T.reshape((-1,))
     counts = part[sum_count * limb_count :]
     if model.hides_logits and counts.shape[0]:
-        # An evaluation can be repeated with any model, so even coarse bins would locate a row.
-        has_curve = bool(context.step) or model.job.model.warm_start is None
-        reduced = await reduce_histogram(engine, model.job, counts, has_curve)
+        has_curve = _may_show_curve(model, context.step)
+        is_shown = None
+        if _takes_curve_bit(model, context.step):
+            (is_shown,) = await engine.receive_inputs((1,))
+        reduced = await reduce_histogram(engine, model.job, counts, has_curve, is_shown)
         counts = await engine.absorb_offset(reduced)
     port.store("moments", engine.concatenate([limbs, counts]))
+
+
+def _may_show_curve(model: SplitModel, step: int) -> bool:
+    """An evaluation can be repeated with any model, so even coarse bins would locate a row."""
+    return bool(step) or model.job.model.warm_start is None
+
+
+def _takes_curve_bit(model: SplitModel, step: int) -> bool:
+    """The dealer knows from the setup whether the validation has enough positive rows."""
+    has_histogram = model.hides_logits and count_histograms(model.job) > 0
+    is_compared = model.job.get_rules().compares_class_counts
+    return has_histogram and is_compared and _may_show_curve(model, step)
 
 
 async def finish_ranking(context: TaskContext, engine: Engine[T], port: ParameterPort[T]) -> None:

@@ -1,7 +1,8 @@
-"""The words of the setup sum: moments, column flags, cell forms, weight totals and fingerprints.
+"""The setup sum: moments, column flags, cell forms, weight totals, class counts and fingerprints.
 
-The servers reduce the summed flags and hashes on shares, so the silos receive only values that do
-not depend on how the table is cut. Runs of setup versions 1 and 2 have only the moments.
+The servers reduce it on shares. Apart from the comparison of the class counts, the silos receive
+only values that do not depend on how the table is cut.
+Runs of setup versions 1 and 2 have only the moments.
 """
 
 from collections.abc import Mapping
@@ -35,6 +36,13 @@ from duotrain.data.weight_totals import FRACTION_BITS, WeightTotals
 from duotrain.errors import ConfigError
 from duotrain.mpc.engine import Engine, T
 from duotrain.ring.types import Words
+from duotrain.training.class_minimums import (
+    ClassComparison,
+    compare_class_counts,
+    count_comparison_words,
+    create_comparison_term,
+    decode_comparison,
+)
 from duotrain.training.setup_sums import normalize_moments
 from duotrain.training.silo_rows.silo_data import DataSummary
 
@@ -43,17 +51,22 @@ _FLAG_SUM_BITS = 28
 
 
 def count_setup_words(job: Job) -> int:
-    return _get_weight_span(job).stop + count_fingerprints(job)
+    return _get_class_span(job).stop + count_fingerprints(job)
 
 
 def create_setup_term(
-    job: Job, silo_name: str, summary: DataSummary, row_counts: Mapping[str, int]
+    job: Job,
+    silo_name: str,
+    summary: DataSummary,
+    row_counts: Mapping[str, int],
+    training_row_count: int,
 ) -> Words:
     flags = [name in summary.inputs.populated_columns for name in _list_flagged_columns(job)]
     flags += [item in summary.inputs.column_forms for item in _list_column_forms(job)]
     hashes = list_fingerprint_terms(job, silo_name, summary.inputs.row_hash, row_counts)
     totals = summary.inputs.weight_totals if job.data.weight else ()
-    words = np.array([*flags, *totals, *hashes], np.int64)
+    classes = create_comparison_term(job, summary.inputs, len(row_counts), training_row_count)
+    words = np.array([*flags, *totals, *classes, *hashes], np.int64)
     return np.concatenate([summary.moments[: get_released_moment_count(job)], words])
 
 
@@ -72,6 +85,8 @@ async def reduce_setup_sum(engine: Engine[T], job: Job, summed_terms: T) -> T:
         parts += [await engine.truncate(sums, 2), flags[start:]]
     if span := _get_weight_span(job):
         parts += await _cap_weight_sum(engine, summed_terms[span.start : span.stop])
+    if span := _get_class_span(job):
+        parts.append(await compare_class_counts(engine, summed_terms[span.start : span.stop]))
     if count_fingerprints(job):
         quotients = await engine.truncate(summed_terms[span.stop :], DISCARDED_BITS)
         parts.append(quotients * 2 ** (64 - FINGERPRINT_BITS))  # The carries overflow.
@@ -169,6 +184,13 @@ def decode_weight_totals(job: Job, released: Words) -> WeightTotals | None:
     return WeightTotals(*released[span.start : span.stop].tolist()) if span else None
 
 
+def decode_class_comparison(job: Job, released: Words) -> ClassComparison | None:
+    span = _get_class_span(job)
+    if not span or len(released) != count_setup_words(job):  # See `decode_statistics`.
+        return None
+    return decode_comparison(released[span.start : span.stop])
+
+
 def _list_flagged_columns(job: Job) -> list[str]:
     return list(get_null_values(job)) if job.get_rules().flags_untrained_columns else []
 
@@ -192,3 +214,8 @@ def _get_form_span(job: Job) -> range:
 def _get_weight_span(job: Job) -> range:
     start = _get_form_span(job).stop
     return range(start, start + len(WeightTotals._fields) * bool(job.data.weight))
+
+
+def _get_class_span(job: Job) -> range:
+    start = _get_weight_span(job).stop
+    return range(start, start + count_comparison_words(job))

@@ -27,6 +27,7 @@ from duotrain.nn.pytorch.inspection import find_module_refusal
 from duotrain.ring.lazy_words import LazyWords, iterate_spans
 from duotrain.ring.types import Floats, Words
 from duotrain.training.best_validation import Candidate, count_best_rows
+from duotrain.training.class_minimums import ClassComparison
 from duotrain.training.continued_runs.continuation import (
     Continuation,
     encode_training_state,
@@ -45,6 +46,7 @@ from duotrain.training.placement.run_layout import RunLayout
 from duotrain.training.setup_results import (
     check_unchanged_keys,
     create_setup_term,
+    decode_class_comparison,
     decode_statistics,
     decode_weight_totals,
 )
@@ -110,6 +112,7 @@ class SiloState:
         self.best = Candidate(0, {}, np.zeros(trained_weights.size * bool(count_best_rows(job))))
         """With `release_best`, the best validation at the job's interval."""
         self._exported_candidate: Candidate | None = None
+        self._is_export_validated = False
         self.step = 0
         """The last step that the weights include."""
         self.is_partial = False
@@ -122,6 +125,8 @@ class SiloState:
         self.statistics: Statistics
         self.weight_totals: WeightTotals | None = None
         """Of all banks. None before the setup, and without `data.weight`."""
+        self.class_comparison: ClassComparison | None = None
+        """None before the setup, and if that compares no class counts."""
         self.metrics: dict[str, float] = {}
 
     def create_layout(
@@ -134,11 +139,14 @@ class SiloState:
         if self.origin is not None and not self.model_refusal:
             self.model_refusal = find_roster_refusal(job, self.origin.seal, row_counts)
         table_sizes = list(row_counts.values())
-        return RunLayout(job, table_sizes, worker_count, self.split.segments, held_out_counts)
+        layout = RunLayout(job, table_sizes, worker_count, self.split.segments, held_out_counts)
+        self._training_row_count = layout.stream.training_row_count
+        return layout
 
     def create_setup_term(self, silo_name: str, summary: DataSummary) -> Words:
         """Call after `create_layout`."""
-        return create_setup_term(self._model.job, silo_name, summary, self._row_counts)
+        counts = self._row_counts, self._training_row_count
+        return create_setup_term(self._model.job, silo_name, summary, *counts)
 
     def create_server_state(self) -> Words:
         """A silo shares the initial server state, so a warm start stays hidden from the servers."""
@@ -202,6 +210,7 @@ class SiloState:
         """Raise ConfigError if the row weights are too small, a column has conflicting forms, or
         the held-out rows are not those of the warm-start file."""
         job = self._model.job
+        self.class_comparison = decode_class_comparison(job, released)
         self.weight_totals = decode_weight_totals(job, released)
         if self.weight_totals is not None:
             self.weight_totals.check_mean(job)
@@ -258,8 +267,17 @@ class SiloState:
             )
 
     def apply_export(self) -> None:
-        if self._model.repeats_exports:
+        """The first export of a step decides the weights of every further one."""
+        job = self._model.job
+        is_pinned = job.validation.release_best and job.get_rules().pins_best_weights
+        if is_pinned or self._model.repeats_exports:
+            self._is_export_validated = self.is_release_validated
             self._exported_candidate = self.select_release(self.step)
+
+    @property
+    def is_release_validated(self) -> bool:
+        """Whether the validation of the current step competes in `select_release`."""
+        return bool(self.metrics) if self._exported_candidate is None else self._is_export_validated
 
     def replay_exports(self, kinds: Sequence[str]) -> None:
         """Call before a replay's last validation, with the kinds of that step's logged records.
@@ -281,8 +299,10 @@ class SiloState:
             return Candidate(step, {}, self._copy_trained_weights())
         return self.best
 
-    def selects_current_weights(self, kind: str, step: int) -> bool:
-        """Return the dealer's input to `select_best_rows`, in the attempt at this record."""
+    def get_dealer_bit(self, kind: str, step: int) -> bool:
+        """Return the input of `finish_summary` or `select_best_rows` in this record's attempt."""
+        if kind == "validation":
+            return bool(self.class_comparison and self.class_comparison.has_validation_rows)
         if kind == "export":
             return self.select_release(step).step == step
         return self.best.step == step - 1

@@ -4,7 +4,7 @@ import time
 
 import pytest
 
-from duotrain.protocol.release_policy import MIN_PRIVATE_ROW_COUNT, MIN_PRIVATE_STEP_COUNT
+from duotrain.training.release_bound import MIN_ROW_COUNT, MIN_STEP_COUNT
 from support.cluster_harness import create_table, create_workspace
 from support.fault_injection.runner import create_run
 from support.release_harness import (
@@ -24,8 +24,8 @@ pytestmark = pytest.mark.cluster
 
 def create_minimal_run(directory, row_count, bug=""):
     """The job has exactly the minimums, which the nodes apply unchanged."""
-    batch_size = MIN_PRIVATE_ROW_COUNT // MIN_PRIVATE_STEP_COUNT
-    training = {"steps": MIN_PRIVATE_STEP_COUNT, "batch_size": batch_size}
+    batch_size = MIN_ROW_COUNT // MIN_STEP_COUNT
+    training = {"steps": MIN_STEP_COUNT, "batch_size": batch_size}
     job = {"model": {"silo": []}, "training": training}
     workspace = create_workspace(directory, (row_count - 40_000, 40_000), job)
     return create_run(workspace, planted_bug=bug)
@@ -34,7 +34,7 @@ def create_minimal_run(directory, row_count, bug=""):
 @pytest.mark.parametrize(("bug", "node_name"), REFUSING_NODES[:2])
 def test_model_of_step_1_is_not_released_without_consent(tmp_path, bug, node_name):
     """Its difference from the public initial weights is the first step's gradient."""
-    with create_minimal_run(tmp_path, MIN_PRIVATE_ROW_COUNT, bug) as run:
+    with create_minimal_run(tmp_path, MIN_ROW_COUNT, bug) as run:
         run.nodes[REFUSING_NAME].flags[CONSENT_FLAG] = None
         message = expect_halt(run, 1, node_name)
         assert "a model of 1 step(s)" in message
@@ -46,7 +46,7 @@ def test_model_of_step_1_is_not_released_without_consent(tmp_path, bug, node_nam
 
 @pytest.mark.parametrize(("bug", "node_name"), REFUSING_NODES)
 def test_job_with_too_few_rows_is_refused_before_the_setup(tmp_path, bug, node_name):
-    with create_minimal_run(tmp_path, MIN_PRIVATE_ROW_COUNT - 1, bug) as run:
+    with create_minimal_run(tmp_path, MIN_ROW_COUNT - 1, bug) as run:
         run.nodes[REFUSING_NAME].flags[CONSENT_FLAG] = None
         assert "at most 99,999 distinct rows" in expect_halt(run, None, node_name)
         assert list_steps(run, "setup") == []

@@ -69,7 +69,9 @@ def test_retraining_that_could_differ_needs_every_consent(tmp_path, policy, bug)
         else:
             release_model(run, 6)
             rewind_run(run)
-        assert "keep that model" in expect_halt(run, 6, REFUSING_NAME if bug else "orchestrator")
+        # The servers see that the data is the same, so they ask for the table's statement.
+        remedy = "keep that model" if bug or policy == "defer" else "with --lost-release N"
+        assert remedy in expect_halt(run, 6, REFUSING_NAME if bug else "orchestrator")
         assert list_steps(run, "step") == ([1, 2] if policy == "defer" else [])
         run.nodes[REFUSING_NAME].flags[CONSENT_FLAG] = True
         assert release_model(run, 5)["steps"] == 5

@@ -86,9 +86,11 @@ class Control:
                     return True
         return False
 
-    def set_release_minimums(self, step_count: int = 0, row_count: int = 0) -> None:
+    def set_release_minimums(
+        self, step_count: int = 0, row_count: int = 0, class_row_count: int = 0
+    ) -> None:
         """Let nodes that start from now on release a small private model without consent."""
-        self.minimums_path.write_text(f"{step_count} {row_count}")
+        self.minimums_path.write_text(f"{step_count} {row_count} {class_row_count}")
 
     def allow_steps_option(self) -> None:
         """Let --steps release a private model without `run.release_step`, as in a stored run."""

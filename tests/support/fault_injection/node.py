@@ -31,10 +31,11 @@ def run_node(control_directory: str, run_directory: str, bug_name: str, *argumen
         party_name = Path(arguments[arguments.index("--identity") + 1]).name
         install_straggler_hooks(control.directory, arguments[0], party_name)
     if control.minimums_path.exists():
-        from duotrain.protocol import release_policy
+        from duotrain.training import release_bound
 
-        minimums = map(int, control.minimums_path.read_text().split())
-        release_policy.MIN_PRIVATE_STEP_COUNT, release_policy.MIN_PRIVATE_ROW_COUNT = minimums
+        names = "MIN_STEP_COUNT", "MIN_ROW_COUNT", "MIN_CLASS_ROW_COUNT"
+        for name, text in zip(names, control.minimums_path.read_text().split(), strict=True):
+            setattr(release_bound, name, int(text))
     if control.steps_option_path.exists():
         from duotrain.config.run_rules import RunRules
 

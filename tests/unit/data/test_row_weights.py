@@ -23,7 +23,7 @@ from duotrain.nn.metrics.summary import compute_metrics, summarize_scores
 from duotrain.nn.resolution import count_lost_bits
 from duotrain.nn.silo_limits import BackwardPlan
 from duotrain.protocol.failures import RunHalted
-from duotrain.protocol.release_policy import check_weighted_minimum, is_release_step
+from duotrain.protocol.release_policy import RunTerms, check_setup_minimums, is_release_step
 from duotrain.training.central.plain_rows import RowInputs, add_chunk_terms, create_central_model
 from duotrain.training.central.row_pool import RowPool
 from duotrain.training.setup_results import (
@@ -169,10 +169,10 @@ def test_totals_omit_the_held_out_rows(tmp_path):
 def test_private_minimum_counts_the_drawn_rows_with_significant_weights():
     job = create_job(data={"weight": "w"}, training={"batch_size": 100, "steps": 5000})
     totals = WeightTotals().add_weights(job, np.resize([0, 1e-9, 1, 16], 10**6))
-    check_weighted_minimum(job, 2000, totals, ["bank"])
-    check_weighted_minimum(job, 1999, totals, [])
+    terms = RunTerms(job, RunTable(), totals.row_count)
+    check_setup_minimums(terms, 2000, totals, None)
     with pytest.raises(RunHalted, match="at most 99,950 distinct rows"):
-        check_weighted_minimum(job, 1999, totals, ["bank"])
+        check_setup_minimums(terms, 1999, totals, None)
     # The servers lack the totals, so they may not choose an early step for an absent bank.
     assert not is_release_step(job, RunTable(), 2000)
     assert is_release_step(job, RunTable(release_step=2000), 2000)

@@ -13,6 +13,7 @@ from sklearn.metrics import average_precision_score
 
 from duotrain import api
 from duotrain.config.job_file import get_job_hash, load_job
+from duotrain.config.run_rules import RunRules
 from duotrain.errors import ConfigError
 from duotrain.model_file import read_model
 from duotrain.protocol.release_policy import check_gradient_sharing, describe_shortfall
@@ -285,8 +286,8 @@ def test_bank_metrics_match_scikit_learn_and_omit_rows_without_an_incumbent_scor
     [
         ({}, ["step", "validation", "export"], 6),
         ({}, ["step", "export"], 4),
-        ({}, ["step", "export", "validation", "export"], 6),
-        ({"silo": []}, ["step", "export", "validation", "export"], 4),  # It repeats its weights.
+        ({}, ["step", "export", "validation", "export"], 4),
+        ({"silo": []}, ["step", "export", "validation", "export"], 4),
     ],
 )
 def test_replay_selects_like_a_release_that_omitted_its_validation(
@@ -298,3 +299,12 @@ def test_replay_selects_like_a_release_that_omitted_its_validation(
     result = run_reference(load_job(workspace.job_path), *paths, 6, last_kinds=kinds)
     assert result["best_step"] == best_step
     assert result["model_digest"] == workspace.compute_reference_digest(steps=best_step)
+
+
+def test_replay_of_a_stored_run_lets_the_added_validation_compete(tmp_path):
+    job = create_best_job({}, lr=0.003)
+    workspace = create_workspace(tmp_path, job=merge_jobs(job, {"training": {"batch_size": 256}}))
+    stored_job = load_job(workspace.job_path).replace_rules(RunRules.from_setup_version(6))
+    paths = workspace.data_directory, workspace.run_directory
+    kinds = ["step", "export", "validation", "export"]
+    assert run_reference(stored_job, *paths, 6, last_kinds=kinds)["best_step"] == 6

@@ -9,6 +9,8 @@ stream_planner.py opens further attempts.
 import asyncio
 from typing import NamedTuple, cast
 
+import msgspec
+
 from duotrain.coordinator.attempt import CoordinatorAttempt, ServerContext
 from duotrain.coordinator.orchestration.open_attempt import OpenAttempt
 from duotrain.coordinator.orchestration.proposals import ProposalBuilder
@@ -100,6 +102,8 @@ class Pipeline:
         cache_id = self._cache_id if kind in UPDATE_KINDS else b""
         is_step_cached = kind in UPDATE_KINDS and self._cache_id == self._newest_step_id
         proposal = planners.proposals.create_proposal(attempt, kept_silos, cache_id, is_step_cached)
+        if planners.schedule.gate.has_every_consent(kind, proposal.step):
+            proposal = msgspec.structs.replace(proposal, has_every_consent=True)
         step_key = context.silos.layout, proposal.step, proposal.debts
         is_final = context.final_plan.find_counts(*step_key) == proposal.row_counts
         context.peer.send(messages.Propose(proposal, is_final))

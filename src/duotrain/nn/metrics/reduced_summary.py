@@ -22,12 +22,21 @@ _MAX_ROW_COUNT = 2**31 - 1
 _MAX_ESTIMATE_ERROR = 3  # In units of 2**-RATIO_BITS.
 
 
-async def reduce_histogram(engine: Engine[T], job: Job, histogram: T, has_curve: bool = True) -> T:
-    """Return the coarse histogram and the numerators. Without has_curve, all rows are in bin 0."""
+async def reduce_histogram(
+    engine: Engine[T], job: Job, histogram: T, has_curve: bool = True, is_shown: T | None = None
+) -> T:
+    """Return the coarse histogram and the numerators.
+
+    All rows are in bin 0 without has_curve, or if the dealer's input is_shown is 0.
+    """
     coarse = histogram.reshape((COARSE_HISTOGRAM_SIZE, -1)).sum(1)
+    first_bin = np.eye(1, COARSE_HISTOGRAM_SIZE // 2, dtype=np.int64)
+    merged = (coarse.reshape((2, -1)).sum(1).reshape((2, 1)) * first_bin).reshape((-1,))
     if not has_curve:
-        first_bin = np.eye(1, COARSE_HISTOGRAM_SIZE // 2, dtype=np.int64)
-        coarse = (coarse.reshape((2, -1)).sum(1).reshape((2, 1)) * first_bin).reshape((-1,))
+        coarse = merged
+    elif is_shown is not None:
+        change = engine.multiply(is_shown, await engine.mask(coarse - merged))
+        coarse = merged + await engine.absorb_offset(change)
     branches = [compute_numerators(engine, job, histogram)]
     if job.get_rules().has_metric_bounds:
         branches.append(_compute_bound_numerators(engine, job, histogram))

@@ -8,7 +8,7 @@ from typing import Any
 
 import msgspec
 
-from duotrain.commit.record import Record, compute_record_hash
+from duotrain.commit.record import Record
 from duotrain.config.job import Job
 from duotrain.config.job_file import get_job_hash
 from duotrain.config.run_table import RunId
@@ -24,7 +24,6 @@ from duotrain.model_file import (
     write_result,
 )
 from duotrain.protocol.messages import ModelExport
-from duotrain.protocol.release_policy import Ancestors
 from duotrain.storage.atomic_file import sync_path
 from duotrain.storage.output_file import replace_file
 from duotrain.storage.state_directory import translate_os_errors
@@ -74,16 +73,14 @@ class ReleaseStore:
     def store_release(self, release: ModelExport | None, validation_count: int = 0) -> None:
         self._store_fields(release=release, validation_count=validation_count)
 
-    def store_validation(self, record: Record, ancestors: Ancestors) -> None:
+    def store_validation(self, validation: ModelExport) -> None:
         """Remember a validation as a release, until its export replaces it.
 
         A bank that chooses its rows can compute the weights from the metrics. The export must have
         the same weights. The caller runs `write_changes` afterwards.
         """
-        if self.release is None and record.step:
-            record_hash = compute_record_hash(record)
-            hashes = record_hash, record_hash, ancestors.setup_attempt, ancestors.step_hash
-            self._set_fields(release=ModelExport(record.step, record.index, *hashes))
+        if self.release is None and validation.step:
+            self._set_fields(release=validation)
 
     def discard_validation(self, record: Record, logged_hash: bytes) -> None:
         """A step follows a remembered validation in its own chain only with every bank's consent.

@@ -56,11 +56,11 @@ class PlainPort:
         self._weights: list[Words] = []
         self._outputs: dict[str, Words] = {"state": stored["state"]}
 
-    async def run_tasks(self, step: int, is_best: bool = True) -> None:
-        """Run the pass, or raise RangeError. is_best is the input of `select_best_rows`."""
+    async def run_tasks(self, step: int, dealer_bit: bool = True) -> None:
+        """Run the pass, or raise RangeError. dealer_bit is from `SiloState.get_dealer_bit`."""
         for task in list_parameter_tasks(self._model, self._kind):
             input_name = find_dealer_input(self._model, self._kind, step, task)
-            owner = self._own_input(input_name, step, is_best) if input_name else None
+            owner = self._own_input(input_name, step, dealer_bit) if input_name else None
             context = TaskContext(self._model, self._kind, step, task.part_index)
             await task.program(context, PlainEngine(owner), self)
         self._add_rows()
@@ -135,9 +135,9 @@ class PlainPort:
         parts = np.split(total[:-1], np.cumsum(list(map(len, sums[:-1]))))
         self._sums.update(zip(SILO_TERM_SUMS, parts, strict=True))
 
-    def _own_input(self, name: DealerInput, step: int, is_best: bool) -> Owner:
-        if name == "is_best":
-            yield [np.array([is_best], np.int64)]
+    def _own_input(self, name: DealerInput, step: int, dealer_bit: bool) -> Owner:
+        if name == "dealer_bit":
+            yield [np.array([dealer_bit], np.int64)]
         else:
             self._add_rows()
             yield [compute_silo_squares(self._model, self._sums[Sum.SILO], step)]

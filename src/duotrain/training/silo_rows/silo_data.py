@@ -112,7 +112,7 @@ class SiloData:
             digest,
             training.moments,
             profile,
-            training.inputs,
+            training.inputs.add_validation_file(others[0].inputs) if others else training.inputs,
             self.holdout.held_out_count,
         )
 

@@ -1,0 +1,167 @@
+"""Bounds the share of one step or one row in a private job's model. See journal/release-bound.md.
+
+The initial weights are public, so a model is a weighted sum of gradients. Every function here takes
+only public values. class_minimums.py compares the counts that are not public.
+"""
+
+import functools
+import math
+from itertools import pairwise
+from typing import NamedTuple
+
+import numpy as np
+
+from duotrain.config.job import FocalSpec, Job, LinearSpec, TrainingSpec, iterate_layer_list
+from duotrain.nn.optimizers.rule import UpdateRule
+from duotrain.nn.optimizers.schedule import compute_learning_rate
+
+MIN_STEP_COUNT = 1_000
+MIN_ROW_COUNT = 100_000
+MAX_STEP_SHARE_FACTOR = 4
+"""One step has at most this factor divided by MIN_STEP_COUNT of all steps' influence."""
+MIN_CLASS_ROW_COUNT = 500
+"""Of each class, among the other banks' rows. A larger model or further passes need more."""
+
+_ROWS_PER_INPUT = 4
+_SEGMENT_COUNT = 512
+
+
+class ModelBound(NamedTuple):
+    """What the model of `step` is made of.
+
+    Attributes:
+        effective_step_count: The influence of all steps, divided by that of the strongest.
+        row_count: An upper limit of the distinct rows that the steps draw.
+        min_class_row_count: The training rows of each class that any bank's peers must hold.
+    """
+
+    step: int
+    effective_step_count: float
+    row_count: int
+    min_class_row_count: float
+
+
+def list_model_bounds(job: Job, step: int, training_row_count: int | None) -> list[ModelBound]:
+    """Return the bounds of the models that a release at step can give. That of step 0 is public.
+
+    training_row_count is the total of all banks, or None if it is unknown.
+    """
+    first_step = min(step, job.validation.interval or step) if job.validation.release_best else step
+    steps = [first_step << shift for shift in range((step // max(1, first_step)).bit_length())]
+    return [_compute_bound(job, item, training_row_count) for item in sorted({*steps, step} - {0})]
+
+
+def describe_shortfall(job: Job, step: int, training_row_count: int | None) -> str | None:
+    """Return why the public values put a release at step below the minimums, or None."""
+    min_effective_count = MIN_STEP_COUNT / MAX_STEP_SHARE_FACTOR
+    for bound in list_model_bounds(job, step, training_row_count):
+        subject = "a model"
+        if bound.step < step:
+            ordinal = "the first" if bound.step == job.validation.interval else "a later"
+            subject = f"with validation.release_best, {ordinal} validation's model"
+        subject += f" of {bound.step:,} step(s)"
+        if bound.step < MIN_STEP_COUNT or bound.row_count < MIN_ROW_COUNT:
+            return (
+                f"{subject} and at most {bound.row_count:,} distinct rows is below the "
+                f"minimum of {MIN_STEP_COUNT:,} steps and {MIN_ROW_COUNT:,} rows"
+            )
+        if bound.effective_step_count < min_effective_count:
+            is_unbounded = job.training.optimizer.__struct_config__.tag == "adam"
+            hint = " (adam divides weight_decay by as little as eps, and adamw does not)"
+            return (
+                f"through optimizer.lr, weight_decay{hint * is_unbounded} and the schedule, "
+                f"{subject} may have only {bound.effective_step_count:,.0f} effective step(s), "
+                f"which is below the minimum of {min_effective_count:,.0f}"
+            )
+        if isinstance(loss := job.model.loss, FocalSpec) and loss.alpha in (0, 1):
+            return (
+                f"with loss.alpha = {loss.alpha:g}, {subject} has no row of one class, which is "
+                f"below the minimum of {MIN_CLASS_ROW_COUNT:,}"
+            )
+    return None
+
+
+def get_earliest_end_step(job: Job) -> int:
+    """Return the first step at which the job itself may end, by early stopping or by its steps."""
+    interval, stopping = job.validation.interval, job.validation.early_stopping
+    if interval is None or stopping is None:
+        return job.training.steps
+    return min((stopping.patience + 1) * interval, job.training.steps)  # The first one improves.
+
+
+def count_release_minimum(job: Job, step: int, training_row_count: int) -> float:
+    """Return the largest `min_class_row_count` of a release at step."""
+    bounds = list_model_bounds(job, step, training_row_count)
+    return max((bound.min_class_row_count for bound in bounds), default=0)
+
+
+def count_job_minimum(job: Job, training_row_count: int) -> float:
+    """Like `count_release_minimum`, for the steps at which the job itself ends."""
+    steps = get_earliest_end_step(job), job.training.steps
+    return max(count_release_minimum(job, step, training_row_count) for step in steps)
+
+
+def _compute_bound(job: Job, step: int, training_row_count: int | None) -> ModelBound:
+    step_count, batch_size = count_effective_steps(job.training, step), job.training.batch_size
+    table_size = max(1, step * batch_size if training_row_count is None else training_row_count)
+    # A model memorizes more with each pass, but not more rows than it has parameters.
+    pass_count = max(1, step * batch_size / table_size)
+    memorized_count = min(_count_parameters(job), 3 * MIN_CLASS_ROW_COUNT * pass_count**0.2)
+    # Few rows span a subspace of the inputs, which the first layer's change shows.
+    spanning_count = _ROWS_PER_INPUT * job.get_cut_width() * bool(MIN_CLASS_ROW_COUNT)
+    effective_row_count = _count_distinct_rows(job, math.ceil(step_count), table_size)
+    return ModelBound(
+        step,
+        step_count,
+        _count_distinct_rows(job, step, training_row_count),
+        max(MIN_CLASS_ROW_COUNT, memorized_count, spanning_count)
+        * (table_size / effective_row_count),
+    )
+
+
+@functools.lru_cache(maxsize=64)
+def count_effective_steps(training: TrainingSpec, step: int) -> float:
+    """Return `ModelBound.effective_step_count`, which is at least 1.
+
+    A step's influence is the response of the released weights to its gradient: momentum spreads it
+    over the later learning rates, and weight decay removes it. The segments of steps that share one
+    value are shortest before the release.
+    """
+    rule = UpdateRule(training)
+    momentum = rule.momentum
+    gain = 1 / rule.eps if rule.is_adaptive else 1 / (1 - momentum)
+    decay = rule.decoupled_decay + rule.gradient_decay * gain
+    ends = np.unique(np.geomspace(1, step + 1, _SEGMENT_COUNT).round().astype(int)).tolist()
+    survival, influence, total, largest = 1.0, 0.0, 0.0, 0.0
+    for start, stop in pairwise(ends):
+        size, total_step = stop - start, training.get_total_step(step + 1 - (start + stop) // 2)
+        rate = compute_learning_rate(training, total_step) / training.optimizer.lr
+        response = rate * survival
+        if rule.is_adaptive and not rule.root_interval:  # Adam's bias correction.
+            response /= 1 - momentum**total_step
+        influence += (response - influence) * (1 - momentum**size)
+        survival *= max(0.0, 1 - rate * training.optimizer.lr * decay) ** size
+        total, largest = total + influence * size, max(largest, influence)
+    return total / largest if largest else 1.0
+
+
+def _count_distinct_rows(job: Job, step: int, training_row_count: int | None) -> int:
+    """A continued run starts within an epoch, so the next one repeats an expected share of rows."""
+    drawn_count = step * job.training.batch_size
+    if training_row_count is None:
+        return drawn_count
+    if not training_row_count:
+        return 0
+    position = job.training.get_total_step(0) * job.training.batch_size % training_row_count
+    first_count = min(drawn_count, training_row_count - position)
+    second_count = min(drawn_count - first_count, training_row_count)
+    return first_count + second_count * (training_row_count - first_count) // training_row_count
+
+
+def _count_parameters(job: Job) -> int:
+    layers = iterate_layer_list("server", job.model.server, job.get_cut_width())
+    return sum(
+        (width + 1) * layer.out_features
+        for _, layer, width in layers
+        if isinstance(layer, LinearSpec)
+    )

@@ -1,0 +1,60 @@
+"""The minimums that follow from the setup's results, which only the banks have."""
+
+import json
+
+import pytest
+
+from support.cluster_harness import create_table, create_workspace
+from support.fault_injection.runner import create_run
+from support.release_harness import (
+    CONSENT_FLAG,
+    REFUSING_NAME,
+    create_private_run,
+    expect_halt,
+    list_steps,
+    release_model,
+    train_until_step,
+)
+
+pytestmark = pytest.mark.cluster
+
+OTHER_NAME = "bank-000"
+
+
+def test_too_few_rows_of_a_class_need_every_consent(tmp_path):
+    with create_private_run(tmp_path, steps=12) as run:
+        run.control.set_release_minimums(class_row_count=50)
+        assert "training rows of each class" in expect_halt(run, None, REFUSING_NAME)
+        assert list_steps(run, "step") == []
+        run.nodes[REFUSING_NAME].flags[CONSENT_FLAG] = True
+        assert release_model(run, None)["model_digest"] == run.workspace.compute_reference_digest()
+
+
+@pytest.mark.parametrize(
+    ("minimums", "reason"),
+    [({"row_count": 90}, "at most 48 distinct rows"), ({"class_row_count": 10}, "of each class")],
+)
+def test_consenting_bank_applies_the_minimums_for_an_absent_one(tmp_path, minimums, reason):
+    table = create_table(1200).append_column("w", [[0, 1] * 600])
+    job = {"data": {"weight": "w"}, "model": {"silo": []}, "training": {"steps": 40}}
+    with create_run(create_workspace(tmp_path, (600, 600), job, table)) as run:
+        run.control.set_release_minimums(**minimums)
+        run.nodes[REFUSING_NAME].flags[CONSENT_FLAG] = None
+        train_until_step(run, 3)
+        run.set_run_table(release_step=3)
+        run.nodes["orchestrator"].flags["absence-timeout"] = 1
+        assert reason in expect_halt(run, None, OTHER_NAME, REFUSING_NAME)
+        assert list_steps(run, "export") == []
+        run.nodes[REFUSING_NAME].flags[CONSENT_FLAG] = True
+        assert release_model(run, None)["steps"] == 3
+
+
+@pytest.mark.parametrize(("class_row_count", "has_curve"), [(10, True), (40, False)])
+def test_histogram_needs_the_minimum_of_positive_rows(tmp_path, class_row_count, has_curve):
+    job = {"model": {"silo": []}, "data": {"validation_fraction": 0.5}, "training": {"steps": 3}}
+    workspace = create_workspace(tmp_path, (600, 200), job)
+    with create_run(workspace) as run:
+        run.control.set_release_minimums(class_row_count=class_row_count)
+        assert release_model(run, None) == workspace.run_reference()
+        entry = json.loads((run.get_state_directory(OTHER_NAME) / "validation.jsonl").read_text())
+    assert (len(entry["curve"]["recall"]) > 1) == has_curve

@@ -1,0 +1,216 @@
+"""The bound on a private job's model, and the comparison of the class counts on shares."""
+
+import msgspec
+import numpy as np
+import pytest
+
+from duotrain.config.job_file import parse_job
+from duotrain.config.run_rules import RunRules
+from duotrain.config.run_table import RunTable
+from duotrain.data.input_summary import InputSummary
+from duotrain.errors import ConfigError
+from duotrain.mpc.plain import PlainEngine, run_immediately
+from duotrain.nn.optimizers.silo import SiloOptimizer
+from duotrain.protocol.failures import RunHalted
+from duotrain.protocol.release_policy import RunTerms, check_gradient_sharing, check_setup_minimums
+from duotrain.training.class_minimums import (
+    compare_class_counts,
+    count_comparison_words,
+    create_comparison_term,
+    decode_comparison,
+)
+from duotrain.training.model import SplitModel
+from duotrain.training.release_bound import count_effective_steps, count_job_minimum
+
+ROW_COUNT = 100_000
+
+
+def create_job(width=4, hidden_widths=(), data=None, loss=None, validation=None, **training):
+    server = []
+    for hidden_width in hidden_widths:
+        server += [{"type": "linear", "out_features": hidden_width}, {"type": "relu"}]
+    table = {
+        "data": {"label": "y", "numeric": [f"f{index}" for index in range(width)]} | (data or {}),
+        "model": {
+            "server": [*server, {"type": "linear", "out_features": 1}],
+            "loss": loss or {"type": "bce"},
+        },
+        "training": {"steps": 1000, "batch_size": 100} | training,
+        "validation": validation or {},
+    }
+    return parse_job(msgspec.toml.encode(table).decode())
+
+
+def summarize_rows(job, labels, weights=None, is_held_out=None):
+    values = np.zeros((len(job.data.column_names), len(labels)))
+    values[-1] = labels
+    if weights is not None:
+        values[-2] = weights
+    return InputSummary().add_values(job, values, is_held_out)
+
+
+def summarize_counts(job, positive_count, negative_count=30_000):
+    return summarize_rows(job, np.repeat([1, 0], [positive_count, negative_count]))
+
+
+def compare_summaries(job, summaries, row_count=ROW_COUNT):
+    terms = [create_comparison_term(job, item, len(summaries), row_count) for item in summaries]
+    words = run_immediately(compare_class_counts(PlainEngine(), np.sum(terms, axis=0)))
+    assert len(words) == count_comparison_words(job)
+    assert set(words[:7]) <= {0, 1}
+    assert not words[7:].any()
+    return decode_comparison(words)
+
+
+def compare_counts(job, positive_counts, row_count=ROW_COUNT):
+    summaries = [summarize_counts(job, count) for count in positive_counts]
+    return compare_summaries(job, summaries, row_count)
+
+
+@pytest.mark.parametrize(
+    "optimizer",
+    [
+        {"type": "sgd", "lr": 1.0, "weight_decay": 1.0},
+        {"type": "sgd", "lr": 0.1, "weight_decay": 1.0},
+        {"type": "sgd", "lr": 0.05, "weight_decay": 0.05, "momentum": 0.9},
+        {"type": "adamw", "lr": 0.05, "weight_decay": 1.0},
+        {"type": "adopt", "lr": 0.05, "weight_decay": 0.1},
+        {"type": "adam", "lr": 0.001, "weight_decay": 0.001},
+    ],
+)
+@pytest.mark.parametrize("steps", [1003, 10**8])
+def test_weight_decay_that_erases_most_steps_needs_consent(optimizer, steps):
+    model = SplitModel(create_job(optimizer=optimizer, steps=steps, max_grad_norm=1.0))
+    with pytest.raises(ConfigError, match=r"effective step.*--allow-gradient-sharing"):
+        check_gradient_sharing(model, False)
+    check_gradient_sharing(model, True)
+
+
+@pytest.mark.parametrize("schedule", ["constant", "linear", "cosine"])
+@pytest.mark.parametrize("weight_decay", [0.0, 0.003, 0.03])
+@pytest.mark.parametrize("momentum", [0.0, 0.9])
+def test_effective_steps_match_the_optimizers_response(schedule, weight_decay, momentum):
+    """Weight i gets a gradient only in step i."""
+    optimizer = {"type": "sgd", "lr": 0.02, "momentum": momentum, "weight_decay": weight_decay}
+    job = create_job(optimizer=optimizer, schedule={"type": schedule, "warmup_steps": 100})
+    silo_optimizer = SiloOptimizer(job, gradient_fraction_bits=0)
+    state = silo_optimizer.create_state(np.zeros(1000))
+    for step, gradient in enumerate(np.eye(1000), 1):
+        silo_optimizer.update(state, gradient, step)
+    expected = state[0].sum() / state[0].min()
+    assert count_effective_steps(job.training, 1000) == pytest.approx(expected, rel=0.08)
+
+
+@pytest.mark.parametrize("alpha", [0.0, 1.0])
+def test_class_weight_0_needs_consent_also_in_a_stored_run(alpha):
+    job = create_job(loss={"type": "focal", "alpha": alpha})
+    with pytest.raises(ConfigError, match="no row of one class"):
+        check_gradient_sharing(SplitModel(job.replace_rules(RunRules.from_setup_version(6))), False)
+
+
+@pytest.mark.parametrize(
+    ("positive_counts", "expected_factor"),
+    [
+        ([11, 11], 0),
+        ([20_000, 499], 0),
+        ([20_000, 500], 1),
+        ([20_000, 250, 250], 1),
+        ([499, 499], 0),
+        ([50] * 10, 0),
+        ([50] * 13, 1),
+        ([2000, 2000], 4),
+        ([20_000, 20_000], 32),
+        ([499], 0),
+        ([500], 1),
+    ],
+)
+def test_every_bank_needs_the_minimum_among_the_others(positive_counts, expected_factor):
+    assert compare_counts(create_job(), positive_counts).factor == expected_factor
+
+
+def test_no_passing_split_leaves_a_bank_fewer_rows_than_the_minimum():
+    job, generator = create_job(), np.random.default_rng(0)
+    splits = [generator.geometric(0.005, generator.integers(2, 8)) for _ in range(200)]
+    ratios = np.array([(counts.sum() - counts.max()) / 500 for counts in splits])
+    factors = np.array([compare_counts(job, counts).factor for counts in splits])
+    assert (factors <= ratios).all()
+    assert factors[ratios >= 1.25].all()
+
+
+def test_negative_class_and_each_side_of_a_target_mean_count_too():
+    job = create_job()
+    assert not compare_summaries(job, [summarize_counts(job, 30_000, 499)] * 2).factor
+    labels = np.repeat([7.0, 5.0], 600)
+    for target_mean, expected_factor in (6.0, 1), (0.0, 0):
+        job = create_job(loss={"type": "mse", "target_mean": target_mean})
+        assert compare_summaries(job, [summarize_rows(job, labels)] * 2).factor == expected_factor
+
+
+@pytest.mark.parametrize(
+    ("weights", "other_weights", "expected_factor"),
+    [
+        ([1.0], [1.0], 2),
+        ([1.0, 0.0], [1.0, 0.0], 1),
+        ([1.0], [0.5], 1),
+        ([1.0] * 999 + [16.0], [1.0], 0),
+        ([1.0], [1e-9], 0),
+    ],
+)
+def test_row_counts_by_its_weight_relative_to_the_largest(weights, other_weights, expected_factor):
+    job, labels = create_job(data={"weight": "w"}), np.repeat([1, 0], [1000, 30_000])
+    summaries = [
+        summarize_rows(job, labels, np.resize(item, len(labels)))
+        for item in (weights, other_weights)
+    ]
+    assert compare_summaries(job, summaries).factor == expected_factor
+
+
+def test_early_release_needs_the_rows_in_its_own_steps():
+    job = create_job(steps=8000)
+    terms = RunTerms(job, RunTable(), 800_000)
+    comparison = compare_counts(job, [1100, 1100], 800_000)
+    for step in 0, 4000, 8000:
+        check_setup_minimums(terms, step, None, comparison)
+    with pytest.raises(RunHalted, match=r"3,000 step.*about 1,334 training rows of each class"):
+        check_setup_minimums(terms, 3000, None, comparison)
+
+
+def test_held_out_rows_count_only_for_the_histogram():
+    job, labels = create_job(), np.repeat([1, 0], [500, 30_000])
+    summary = summarize_rows(job, labels, is_held_out=labels > 0)
+    assert compare_summaries(job, [summary] * 2) == (0, True)
+    summary = summarize_rows(job, labels)
+    assert compare_summaries(job, [summary] * 2) == (1, False)
+    assert compare_summaries(job, [summary.add_validation_file(summary)] * 2) == (1, True)
+
+
+def test_wider_inputs_and_further_passes_raise_the_minimum():
+    assert count_job_minimum(create_job(), ROW_COUNT) == 500
+    assert count_job_minimum(create_job(width=1000), ROW_COUNT) == 4000
+    minimums = [
+        count_job_minimum(create_job(64, [128], steps=steps), ROW_COUNT) for steps in (1000, 32_000)
+    ]
+    assert minimums == pytest.approx([1500, 3000], rel=0.01)
+
+
+@pytest.mark.parametrize(
+    ("row_count", "positive_counts"),
+    [
+        (54_000_000, [33_000 // rank for rank in range(1, 15)]),
+        (430_000, [1741, 930, 615, 533, 384, 361, 251, 245, 345, 162, 171, 158, 138, 193]),
+    ],
+    ids=["60 million rows at 0.2%", "card transactions"],
+)
+def test_recommended_job_needs_no_consent(row_count, positive_counts):
+    job = create_job(
+        10,
+        [64, 64, 32],
+        {"bins": 50},
+        batch_size=2048,
+        steps=8000,
+        optimizer={"type": "adamw", "lr": 0.005, "weight_decay": 0.2},
+        schedule={"type": "cosine", "warmup_steps": 100},
+    )
+    check_gradient_sharing(SplitModel(job), False)
+    comparison = compare_counts(job, positive_counts, row_count)
+    check_setup_minimums(RunTerms(job, RunTable(), row_count), 8000, None, comparison)
