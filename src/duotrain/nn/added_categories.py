@@ -9,7 +9,6 @@ from collections.abc import Callable, Mapping
 import numpy as np
 from msgspec.structs import asdict, replace
 
-from duotrain.compatibility.categories import LegacyEncoder
 from duotrain.config.category_values import DIGIT_BY_BOOLEAN_CATEGORY, CategoryError
 from duotrain.config.job import CategoricalSpec, DropoutSpec, GeluSpec, Job, LinearSpec, ReluSpec
 from duotrain.data.categories import CategoryEncoder
@@ -75,11 +74,16 @@ def find_category_refusal(earlier: Job, job: Job) -> str | None:
 def _create_encoder(name: str, job: Job) -> Callable[[str], int | None]:
     """The function returns None for a text that the column refuses."""
     spec, rules = job.data.categorical[name], job.get_rules()
-    encoder = CategoryEncoder(spec) if rules.folds_categories else LegacyEncoder(spec, rules)
+    if rules.folds_categories:
+        encode_cells = CategoryEncoder(spec).encode_cells
+    else:  # It imports PyArrow, which would double a small silo's memory.
+        from duotrain.compatibility.categories import LegacyEncoder
+
+        encode_cells = LegacyEncoder(spec, rules).encode_cells
 
     def encode_text(text: str) -> int | None:
         try:
-            return encoder.encode_cells([text])[0]
+            return encode_cells([text])[0]
         except CategoryError:
             return None
 
