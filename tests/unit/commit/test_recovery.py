@@ -187,21 +187,39 @@ async def test_a_wrong_key_with_an_empty_disk_stops_only_that_server(pair):
     assert read_history(pair.directories[1]).entries == []
 
 
+def read_header_journal(path):
+    """Return the journal that a kill leaves while a change of journal_mode writes the header."""
+    with closing(sqlite3.connect(path, isolation_level=None)) as connection:
+        connection.execute("PRAGMA synchronous = OFF")  # The journal is then valid at once.
+        connection.execute("BEGIN IMMEDIATE")
+        connection.execute("PRAGMA user_version = 1")
+        return path.with_name("chain.sqlite-journal").read_bytes()
+
+
+@pytest.mark.parametrize("is_of_empty_database", [False, True])
+@pytest.mark.parametrize("is_backup_closed", [False, True])
 @run_with_pair
-async def test_history_is_readable_after_a_kill_that_leaves_a_rollback_journal(pair):
+async def test_a_leftover_rollback_journal_hides_no_record(
+    pair, is_of_empty_database, is_backup_closed
+):
     await pair.commit_kinds("step", "step")
-    pair.close()
-    directory, killed_directory = pair.directories[0], pair.directories[0].with_name("killed")
+    directory = pair.directories[0]
     expected = read_history(directory)
-    with closing(sqlite3.connect(directory / "chain.sqlite")) as connection:
-        # The small cache makes SQLite write to the database before the transaction commits.
-        connection.execute("PRAGMA cache_size = 1")
-        connection.execute("UPDATE records SET record = zeroblob(100000)")
-        shutil.copytree(directory, killed_directory)
-    contents = {path: path.read_bytes() for path in killed_directory.glob("chain.sqlite*")}
-    assert killed_directory / "chain.sqlite-journal" in contents
-    assert read_history(killed_directory) == expected
-    assert {path: path.read_bytes() for path in killed_directory.glob("chain.sqlite*")} == contents
+    if is_backup_closed:
+        pair.close()
+    subprocess.run(["cp", "-a", directory, backup := directory.with_name("backup")], check=True)
+    pair.close()
+    for path in pair.directories if is_of_empty_database else ():
+        shutil.rmtree(path)
+        path.mkdir()
+    journal = read_header_journal(directory / "chain.sqlite")
+    (directory / "chain.sqlite-journal").write_bytes(journal)
+    shutil.copytree(backup, directory, dirs_exist_ok=True)
+    contents = {path: path.read_bytes() for path in directory.glob("chain.sqlite*")}
+    assert read_history(directory) == expected
+    assert {path: path.read_bytes() for path in directory.glob("chain.sqlite*")} == contents
+    await pair.restart()
+    assert [ledger.head for ledger in pair.ledgers] == [expected.entries[-1].record] * 2
 
 
 @pytest.mark.parametrize("step_count", [0, 2])

@@ -117,10 +117,11 @@ def read_database(
         except sqlite3.OperationalError as error:
             if getattr(error, "sqlite_errorcode", None) != sqlite3.SQLITE_READONLY_ROLLBACK:
                 raise
-        # A kill during a change of journal_mode leaves a journal that only a writer can roll back.
+        # Only a writer can open the file beside a journal, which `load_chain` discards.
         with tempfile.TemporaryDirectory() as directory:
-            for suffix in ("", "-journal"):
-                shutil.copyfile(f"{path}{suffix}", Path(directory, f"{path.name}{suffix}"))
+            for suffix in ("",) if _has_foreign_log(path) else ("", "-wal"):
+                with suppress(FileNotFoundError):
+                    shutil.copyfile(f"{path}{suffix}", Path(directory, f"{path.name}{suffix}"))
             return _read_file(Path(directory, path.name), "rw", select)
 
 
@@ -163,6 +164,9 @@ class ChainDatabase:
         """
         with self._read_lock, translate_database_errors(self._path, is_writer=True):
             self._install_replacement()
+            # A rollback journal covers only a change of journal_mode, which either state of the
+            # header allows to repeat. Its rollback would truncate a file that was restored since.
+            self.paths[3].unlink(missing_ok=True)
             # A killed process may have written a transaction that is readable but not durable.
             for path in [*filter(Path.exists, self.paths), self._path.parent]:
                 sync_path(path)
