@@ -133,12 +133,6 @@ class PeerSession:
         except HaltError as error:
             await replication.probe_peer()
             raise RunHalted(str(error)) from None
-        try:
-            if not (requires_consent(node.model) or node.shutdown.has_ended):
-                directory = node.options.state_directory
-                check_rewound_releases(directory, node.ledger.run, node.ledger.head_hash)
-        except HaltError as error:
-            raise RunHalted(str(error)) from None
         self._admission.handle_failure_reports()
         options, model = self._load_setup_version()
         node.shutdown.record_synchronization()
@@ -200,6 +194,9 @@ class PeerSession:
 
     async def _run_role(self, context: ServerContext, options: NodeOptions) -> None:
         node = self._node
+        if not requires_consent(context.model):
+            silos = context.silos
+            await check_rewound_releases(options, node.ledger, silos, node.changes, node.monitor)
         if node.server_index == 0:
             roles = node.get_role(), node.finder.get_role()
             node.workers.follows_takeover = any(role.is_taking_over for role in roles)

@@ -235,6 +235,27 @@ def test_private_run_that_an_earlier_version_rewound_asks_for_one_rewind(tmp_pat
         assert release_model(run, None) == run.workspace.run_reference()
 
 
+@pytest.mark.parametrize("is_bank_absent", [False, True])
+def test_rewind_for_an_earlier_version_hides_no_later_loss(tmp_path, is_bank_absent):
+    with create_private_run(tmp_path, steps=6) as run:
+        train_until_step(run, 2)
+        for name in SERVER_NAMES:
+            (run.get_state_directory(name) / "rewind.v1").touch()
+        back_up_servers(run)
+        for name in SERVER_NAMES:
+            (run.get_state_directory(name) / "rewind.v1").unlink()
+        train_until_step(run, 5)
+        delete_state(run, *SERVER_NAMES, OTHER_NAME)
+        backup_directory = run.control.directory / "backup"
+        shutil.copytree(backup_directory, run.workspace.run_directory, dirs_exist_ok=True)
+        if is_bank_absent:
+            run.nodes["orchestrator"].flags["absence-timeout"] = 0
+            expected = f"accepts the loss of any step after 2 that {REFUSING_NAME} saw"
+            assert expected in expect_halt(run, None, "orchestrator", REFUSING_NAME)
+        else:
+            assert "The servers lack record" in expect_halt(run, None, "orchestrator", OTHER_NAME)
+
+
 def miss_consented_release(run):
     """The replica of REFUSING_NAME has the model of step 6, and every other node that of step 8."""
     release_and_rewind(run)
