@@ -44,6 +44,7 @@ from duotrain.runtime.options import (
 )
 from duotrain.runtime.state_owner import check_state_owner, store_state_owner
 from duotrain.runtime.warm_up import compile_circuits
+from duotrain.storage.state_directory import translate_removal
 from duotrain.system.concurrency import run_in_daemon_thread
 from duotrain.system.internal_errors import get_first_error, install_error_handlers
 from duotrain.system.resources import disable_core_dumps
@@ -375,7 +376,7 @@ def _run_node(options: NodeOptions, role: str, run: Callable[[Monitor], Awaitabl
     )
 
     async def run_with_monitor() -> None:
-        async with monitor:
+        async with monitor, translate_removal(options.state_directory):
             status = monitor.get_status()
             await run_in_daemon_thread(lambda: store_state_owner(options.state_directory, status))
             try:

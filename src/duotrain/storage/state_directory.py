@@ -5,8 +5,8 @@ import fcntl
 import os
 import struct
 import threading
-from collections.abc import Iterable, Iterator
-from contextlib import contextmanager, suppress
+from collections.abc import AsyncIterator, Iterable, Iterator
+from contextlib import asynccontextmanager, contextmanager, suppress
 from itertools import count
 from pathlib import Path
 from typing import ClassVar
@@ -36,6 +36,23 @@ def translate_os_errors(path: Path | str) -> Iterator[None]:
         raise StorageError(
             f"Cannot access {path} ({error.strerror}); check its permissions and its disk."
         ) from error
+
+
+@asynccontextmanager
+async def translate_removal(state_directory: Path) -> AsyncIterator[None]:
+    """Make an error transient if its cause is a missing entry of a running node's directory."""
+    try:
+        yield
+    except (StorageError, FileNotFoundError) as error:
+        cause = error if isinstance(error, OSError) else error.__cause__
+        if not isinstance(cause, FileNotFoundError) or not isinstance(cause.filename, str | Path):
+            raise
+        if not Path(cause.filename).resolve().is_relative_to(state_directory.resolve()):
+            raise
+        raise StorageError(
+            f"{cause.filename} or its directory was removed while this node ran; "
+            "start the node again, and it copies what it lacks."
+        ).mark_transient() from error
 
 
 def quarantine_files(state_directory: Path, paths: Iterable[Path]) -> None:

@@ -276,3 +276,15 @@ def test_disk_of_another_run_halts_without_changing_either_chain(workspace):
         with run.take_offline(*run.nodes):
             empty_directory(run, "helper")
         run.finish_and_verify(checks_history=False)
+
+
+@pytest.mark.parametrize(("name", "entry"), [("helper", "payloads"), ("orchestrator", ".")])
+def test_directory_that_is_removed_under_a_running_server_is_transient(workspace, name, entry):
+    with start_run(workspace) as run:
+        run.advance_to(5)
+        run.nodes[name].is_supervised = False
+        (run.get_state_directory(name) / entry).rename(run.control.directory / "removed")
+        run.control.set_step_limit(None)
+        assert "was removed" in run.wait_for_failure(name, EXIT_TRANSIENT_FAILURE)
+        run.start_nodes(name)
+        run.finish_and_verify(checks_history=False)
