@@ -41,6 +41,17 @@ The clock decides only whether a cell is refused, never its value.
 Equal bytes prove a copy, except in tiny files: Spark writes equal empty parts. So the limit is 20 rows. The existing estimates of repeated rows find a copy in another format or order, and refuse
 at 90%. A smaller overlap stays a warning, because recurring payments have equal inputs.
 
+## Cost
+
+2 million rows of 16 numeric and 3 hashed columns with a key, on 2 cores of a machine at load 50 to 70. CPU seconds of three alternating runs, with equal digests and holdouts:
+
+| Input | Scan, 0c1e8b0 | Scan, now | `predict`, 0c1e8b0 | `predict`, now |
+|---|---|---|---|---|
+| Parquet, 100 MB | 4.8, 4.5, 4.5 | 5.5, 5.4, 5.4 | 3.8, 3.1, 4.1 | 3.9, 4.5, 5.3 |
+| CSV, 326 MB | 7.4, 7.9, 9.1 | 7.6, 7.7, 8.9 | 6.8, 7.3, 6.9 | 6.1, 7.8, 6.0 |
+
+A profile of the Parquet scan gives the census and the other new checks 3%, so it does not explain that row's 20%.
+
 ## What was not fixed
 
 Two banks can have the codes `007` and `7`, or `F` and `N`, which become one category. No bank sees both, and the same rules are what joins one value in two databases' notations.

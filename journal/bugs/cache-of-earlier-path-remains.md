@@ -9,6 +9,7 @@
 **Cause.** The files are named after the resolved path, and a rebuild removed only that name.
 
 **Fix.** Opening a table removes the files of other paths from its cache directory, unless their lock is held.
+`reference` removes the temporary cache that a killed process left in its output directory.
 
 **Cost.** Two runs of an agent that alternate between two paths rebuild their rows.
 

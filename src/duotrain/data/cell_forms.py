@@ -102,7 +102,7 @@ def describe_conflict(trained_form: CellForm) -> str:
     )
 
 
-def check_column_forms(column_forms: Collection[ColumnForm], is_strict: bool = False) -> None:
+def check_column_forms(column_forms: Collection[ColumnForm], is_strict: bool) -> None:
     """Raise ConfigError if a column has two forms that may denote one value."""
     for name, form in sorted(column_forms):
         if other_form := find_conflicts(column_forms, name, is_strict).get(form):

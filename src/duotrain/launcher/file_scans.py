@@ -13,6 +13,7 @@ import msgspec
 
 from duotrain.config.job import Job
 from duotrain.data.preparation.child_process import run_in_child, serve_request
+from duotrain.data.sources.copies import TableContent, check_distinct_tables
 from duotrain.data.sources.files import get_table_size
 from duotrain.errors import StorageError
 from duotrain.runtime.options import CACHE_DIRECTORY_NAME
@@ -42,20 +43,22 @@ def scan_small_files(job: Job, silos: Sequence[SiloPaths], is_stopped: Callable[
     has_children = min(get_core_count(), len(silos) / SILOS_PER_CHILD) > 2
     group_size = SILOS_PER_CHILD if has_children else 1
 
-    def scan_group(start_index: int) -> None:
+    def scan_group(start_index: int) -> list[TableContent]:
         request = _ScanRequest(job, list(silos[start_index : start_index + group_size]))
         if is_stopped():
-            return
-        if has_children:
-            run_in_child(__name__, request, str(Path(request.silos[0].data_path).parent))
-        else:
-            _scan_silos(request)
+            return []
+        if not has_children:
+            return _scan_silos(request)
+        reply = run_in_child(__name__, request, str(Path(request.silos[0].data_path).parent))
+        return msgspec.json.decode(reply, type=list[TableContent])
 
     with ThreadPoolExecutor(get_core_count() if has_children else THREAD_COUNT) as executor:
-        list(executor.map(scan_group, range(0, len(silos), group_size)))
+        groups = executor.map(scan_group, range(0, len(silos), group_size))
+        check_distinct_tables(table for group in groups for table in group)
 
 
-def _scan_silos(request: _ScanRequest) -> None:
+def _scan_silos(request: _ScanRequest) -> list[TableContent]:
+    contents = []
     for silo in request.silos:
         validation_path = None if silo.validation_path is None else Path(silo.validation_path)
         paths = Path(silo.data_path), validation_path
@@ -64,8 +67,11 @@ def _scan_silos(request: _ScanRequest) -> None:
             cache_directory = Path(silo.state_directory, CACHE_DIRECTORY_NAME)
             # The silo itself reports and retries a failure of its disk.
             with contextlib.suppress(StorageError):
-                SiloData(request.job, *paths, cache_directory, isolate=False).scan_files()
+                data = SiloData(request.job, *paths, cache_directory, isolate=False)
+                data.scan_files()
+                contents += data.contents
+    return contents
 
 
 if __name__ == "__main__":
-    serve_request(_ScanRequest, _scan_silos)
+    serve_request(_ScanRequest, lambda request: msgspec.json.encode(_scan_silos(request)).decode())

@@ -19,14 +19,13 @@ import uvloop
 from duotrain.commit.errors import InvalidChainError
 from duotrain.commit.history import read_history_ends
 from duotrain.commit.persistence.database import DATABASE_FILE_NAME
-from duotrain.commit.record import EMPTY_CHAIN_HASH, SERVER_NAMES, check_storage_key
+from duotrain.commit.record import SERVER_NAMES, check_storage_key
 from duotrain.commit.silo_head import read_current_slot
 from duotrain.config.consortium import Address, Server, load_consortium
 from duotrain.config.job import Job
 from duotrain.config.job_file import get_job_hash, load_job
 from duotrain.config.run_rules import SETUP_VERSION
 from duotrain.data.preparation.cache import get_record_width
-from duotrain.data.preparation.object_store import fetch_tables
 from duotrain.errors import ConfigError, DataError, DuotrainError, StorageError, quote_claim
 from duotrain.inspection.formatting import format_duration
 from duotrain.model_file import resolve_run_rules
@@ -61,6 +60,7 @@ from duotrain.runtime.memory import check_process_memory
 from duotrain.runtime.open_files import check_file_limit
 from duotrain.runtime.options import CACHE_DIRECTORY_NAME
 from duotrain.runtime.state_owner import check_state_owner
+from duotrain.silo.run_tables import fetch_run_tables, has_run_begun
 from duotrain.silo.state_files.table_digest import (
     TableDigestFile,
     compute_table_digest,
@@ -253,12 +253,11 @@ class Preflight:
             self._check_stored_job(slot.job_hash)
             self._check_stored_run(slot.run_id, slot.head.rewind_count)
             self._setup_hash = slot.setup_hash
-        # A rewind to the empty chain starts the run again, with any inputs.
-        has_begun = slot is not None and (
-            slot.head.rewind_count == run.rewind_count or run.get_rewind_hash() != EMPTY_CHAIN_HASH
-        )
-        cache_directory = options.state_directory / CACHE_DIRECTORY_NAME
-        paths = fetch_tables(options.data_path, options.validation_path, cache_directory)
+        has_begun, directory = has_run_begun(slot, run), options.state_directory
+        cache_directory = directory / CACHE_DIRECTORY_NAME
+        paths = options.data_path, options.validation_path
+        storage_key = self._identity.storage_key
+        paths = fetch_run_tables(self._job, run, storage_key, directory, paths, is_read_only=True)
         summary, results = self._scan_files((*paths, cache_directory), has_begun)
         yield from results
         if refusal := find_target_refusal(self._job, paths[0], options.state_directory):

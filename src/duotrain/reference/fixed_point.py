@@ -3,7 +3,6 @@
 import contextlib
 import functools
 import logging
-import tempfile
 from bisect import bisect_left, bisect_right
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -15,7 +14,9 @@ import numpy as np
 
 from duotrain.compatibility.positional_split import list_holdout_warnings
 from duotrain.config.job import Job
+from duotrain.data.preparation.cache import open_temporary_cache
 from duotrain.data.preparation.row_set import RowSet
+from duotrain.data.sources.copies import check_distinct_tables
 from duotrain.data.sources.files import find_silo_files, find_validation_file, get_table_size
 from duotrain.errors import ConfigError, RangeError
 from duotrain.model_file import resolve_run_rules
@@ -119,6 +120,7 @@ class CentralRun:
         self._executor = executor
         self._remote_sum = remote_silos.add_terms
         summaries = list(executor.map(SiloData.scan_files, silos.values()))
+        check_distinct_tables(table for silo in silos.values() for table in silo.contents)
         counts = np.zeros((len(names), 3), np.int64)
         for index, item in zip(self._silos, summaries, strict=True):
             counts[index] = item.row_count, item.held_out_count, item.validation_row_count
@@ -327,7 +329,7 @@ def run_reference(
     with translate_os_errors(output_directory):
         create_directory(output_directory)
     with (
-        tempfile.TemporaryDirectory(prefix=".cache-", dir=output_directory) as cache,
+        open_temporary_cache(output_directory) as cache,
         ThreadPoolExecutor(min(MAX_THREAD_COUNT, get_core_count())) as executor,
         contextlib.ExitStack() as resources,
     ):

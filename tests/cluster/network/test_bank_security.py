@@ -70,11 +70,12 @@ def test_silo_resumes_with_its_data_in_s3(run, monkeypatch):
             assert error.startswith("error: s3://bank/rows: the bucket is unreachable")
         run.advance_to(5)
         content = run.nodes["bank-000"].flags["data"].read_bytes()
+        put_object(client, "bank/rows/part-0.parquet", content)
         names = "job", "consortium", "identity", "state-dir", "data"
         options = [f"--{name}={flags[name]}" for name in names]
         check = run_cli("check", *options, "--offline", "--allow-gradient-sharing")
         assert check.returncode == 0, check.stdout
-        put_object(client, "bank/rows/part-0.parquet", content)
+        assert "has changed, but the run keeps the rows" in check.stderr
         with monkeypatch.context() as patch:
             patch.setenv("AWS_ENDPOINT_URL", f"http://{closed_address}")
             with run.take_offline("bank-001"):

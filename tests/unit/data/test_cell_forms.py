@@ -90,6 +90,11 @@ def test_durations_beside_numbers_are_refused(tmp_path, duration, count):
         create_banks(tmp_path, [duration], [count]).run_reference()
 
 
+def test_dates_beside_durations_are_refused(tmp_path):
+    with pytest.raises(ConfigError, match="'opened' has dates in some rows and durations"):
+        create_banks(tmp_path, DATES, ["240301 00:00:00"]).run_reference()
+
+
 @pytest.mark.parametrize("cell", [1 / 3, "0.333333333333333", "-3.33333333333333e-05", 0.1 + 0.2])
 def test_float_that_an_export_can_round_is_refused(tmp_path, cell):
     with pytest.raises(DataError, match=r"row 2, column 'opened'.* 15 or more significant digits"):

@@ -19,6 +19,7 @@ import pytest
 from duotrain import api
 from duotrain.config.run_rules import RunRules
 from duotrain.data.categories import hash_text
+from duotrain.data.preparation.cache import open_temporary_cache
 from duotrain.data.readers import reader
 from duotrain.data.readers.reader import read_values
 from duotrain.data.sources.files import find_silo_files
@@ -428,3 +429,26 @@ def test_score_that_is_not_finite_is_refused(tmp_path, monkeypatch):
     paths = tmp_path / "model", workspace.data_directory / "bank-000.parquet"
     with pytest.raises(DataError, match="row 7: the model's output is not finite"):
         api.predict_file(*paths, tmp_path / "scores.csv")
+
+
+def test_converted_copy_of_another_silos_table_is_refused(tmp_path):
+    workspace = create_workspace(tmp_path, [50], {"training": {"steps": 1}})
+    table = pq.read_table(workspace.data_directory / "bank-000.parquet")
+    write_table(workspace.data_directory / "latest.csv", table=table)
+    for run in workspace.run_reference, workspace.run_cluster:
+        with pytest.raises(DataError, match=r"latest\.csv: the file is a copy of"):
+            run()
+
+
+def test_only_the_temporary_cache_of_an_ended_process_is_removed(tmp_path):
+    with open_temporary_cache(tmp_path) as directory:
+        (directory / "bank").mkdir()
+        shutil.copytree(directory, tmp_path / ".cache-killed")
+        with open_temporary_cache(tmp_path) as other_directory:
+            assert set(tmp_path.iterdir()) == {directory, other_directory}
+
+
+@pytest.mark.xfail(reason="no bank sees both codes; see journal/strict-tables.md", strict=True)
+def test_distinct_codes_of_two_banks_are_distinct_categories(tmp_path):
+    paths = (write_table(tmp_path / f"{code}.csv", c=[code, "201"]) for code in ("007", "7"))
+    assert len({read_categories(path)[0] for path in paths}) == 2

@@ -7,6 +7,8 @@ import fcntl
 import hashlib
 import mmap
 import os
+import shutil
+import tempfile
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -161,6 +163,23 @@ def lock_cache_file(path: Path) -> Iterator[None]:
         with translate_lock_errors(path.parent):
             fcntl.flock(lock_file, fcntl.LOCK_EX)
         yield
+
+
+@contextmanager
+def open_temporary_cache(parent: Path) -> Iterator[Path]:
+    """Yield a new cache directory in `parent`, and remove those that killed processes have left."""
+    for lock_path in parent.glob(".cache-*/.lock"):
+        with suppress(OSError), lock_path.open() as lock_file:
+            fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            if any(path != lock_path for path in lock_path.parent.iterdir()):  # Or it is new.
+                shutil.rmtree(lock_path.parent)
+    with (
+        tempfile.TemporaryDirectory(prefix=".cache-", dir=parent) as name,
+        Path(name, ".lock").open("w") as lock_file,
+    ):
+        with suppress(OSError):  # Without locks, no other process can remove it either.
+            fcntl.flock(lock_file, fcntl.LOCK_EX)
+        yield Path(name)
 
 
 def remove_other_tables(path: Path) -> None:

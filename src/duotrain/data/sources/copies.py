@@ -5,6 +5,7 @@ import os
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
 from pathlib import Path
+from typing import NamedTuple
 
 from duotrain.data.sources.silo_names import COPY_STEM
 from duotrain.errors import DataError
@@ -12,6 +13,15 @@ from duotrain.errors import DataError
 # Smaller files, above all empty parts, can be equal by chance.
 MIN_COPIED_ROW_COUNT, _MIN_CSV_BYTES = 20, 100
 _SAMPLE_BYTES = 2**12
+
+
+class TableContent(NamedTuple):
+    """`silo_path` is the training table of the same silo."""
+
+    path: str
+    silo_path: str
+    digest: bytes
+    row_count: int
 
 
 def check_copied_parts(table_path: Path, parts: Sequence[Path]) -> None:
@@ -47,6 +57,15 @@ def check_copied_tables(tables: Iterable[tuple[str, Path, list[Path]]]) -> None:
             is_large = row_count * (column_count if copy == path else 1) >= MIN_COPIED_ROW_COUNT
         if is_large:
             raise _create_copy_error(original, copy)
+
+
+def check_distinct_tables(tables: Iterable[TableContent]) -> None:
+    """Raise DataError if two silos have tables with the same values, in whatever format."""
+    table_by_digest: dict[bytes, TableContent] = {}
+    for table in tables:
+        original = table_by_digest.setdefault(table.digest, table)
+        if original.silo_path != table.silo_path and table.row_count >= MIN_COPIED_ROW_COUNT:
+            raise _create_copy_error(Path(original.path), Path(table.path))
 
 
 def _create_copy_error(original: Path, copy: Path) -> DataError:

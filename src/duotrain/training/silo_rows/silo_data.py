@@ -19,6 +19,7 @@ from duotrain.data.preparation.row_set import RowSet, create_row_set
 from duotrain.data.preparation.score_column import ScoreColumn, load_score_column
 from duotrain.data.preparation.table import Table, open_table, scan_table
 from duotrain.data.rows import Rows
+from duotrain.data.sources.copies import TableContent
 from duotrain.data.sources.files import TableSignature, create_change_error, get_file_signature
 from duotrain.data.statistics import Statistics
 from duotrain.errors import DataError
@@ -85,6 +86,8 @@ class SiloData:
         """Of the training file. `scan_files` sets it."""
         self.incumbent_scores: list[ScoreColumn] = []
         """One for each file, or none. `read_incumbent_scores` sets it."""
+        self.contents: list[TableContent] = []
+        """What no other silo's table may have. `scan_files` sets it."""
         self._signatures: list[TableSignature] = []
         self._files = [(job, path, cache_directory / "training")]
         if validation_path is not None:
@@ -101,7 +104,12 @@ class SiloData:
             for file in self._files
         ]
         self.file_digests = [summary.content_digest for summary in summaries]
-        self.holdout = training.holdout
+        self.holdout, paths = training.holdout, [str(path) for _, path, _ in self._files]
+        if self._job.get_rules().checks_tables_strictly:
+            self.contents = [
+                TableContent(path, paths[0], summary.content_digest, summary.row_count)
+                for path, summary in zip(paths, summaries, strict=True)
+            ]
         self._validation_forms = others[0].inputs.column_forms if others else frozenset()
         digest = hashlib.sha256(b"".join([*self.file_digests, self.holdout.bitmap])).digest()
         validation_row_count = sum(summary.row_count for summary in others)
