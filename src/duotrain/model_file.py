@@ -272,6 +272,12 @@ def read_runnable_model(path: Path, allowed_factories: Collection[str]) -> Model
     Raise ConfigError, before importing anything, if it names a factory outside `allowed_factories`.
     """
     model = read_model(path)
+    server_tensors = [each for name, each in model.tensors.items() if name.startswith("server.")]
+    if model.job.training.trial and server_tensors and not any(map(np.any, server_tensors)):
+        raise ConfigError(
+            f"{path} is the output of a trial job, whose server weights are zeros; "
+            "run `duotrain reference` again"
+        )
     if missing := sorted(set(list_factories(model.job)).difference(allowed_factories)):
         options = " ".join(f"--factory {factory}" for factory in missing)
         raise ConfigError(

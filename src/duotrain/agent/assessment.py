@@ -17,7 +17,6 @@ import msgspec
 
 from duotrain.agent.disclosure import EVALUATION_SEED
 from duotrain.agent.parameters import check_parameters
-from duotrain.agent.parse_limits import exceeds_parse_limits
 from duotrain.agent.policy import Policy
 from duotrain.agent.run_files import RUNS_DIRECTORY_NAME
 from duotrain.agent.runner import PYTHON_COMMAND
@@ -209,12 +208,7 @@ def _answer_request() -> None:
     request = msgspec.json.decode(sys.stdin.buffer.read(), type=AssessmentRequest)
     with os.fdopen(os.dup(1), "wb") as output:
         os.dup2(2, 1)  # A listed module may print.
-        if exceeds_parse_limits(request.job):
-            refusal = "parsing the job takes too much time or memory; shorten its dotted keys"
-            assessment = Assessment(refusal=refusal)
-        else:
-            assessment = assess_job(request)
-        output.write(msgspec.json.encode(assessment))
+        output.write(msgspec.json.encode(assess_job(request)))
 
 
 if __name__ == "__main__":

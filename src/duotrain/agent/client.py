@@ -8,7 +8,7 @@ from pathlib import Path
 from duotrain.agent.approver import Decision
 from duotrain.agent.audit_log import find_statement
 from duotrain.agent.control import DecisionRequest, send_decision
-from duotrain.agent.run_list import RunInfo, read_run_list
+from duotrain.agent.run_list import ARRIVAL_TIMEOUT_SECONDS, RunInfo, read_run_list
 from duotrain.agent.settings import Member
 from duotrain.agent.statements import Amendment, Rewind, Submission
 from duotrain.agent.submitter import (
@@ -110,6 +110,9 @@ def wait_for_runs(
         open_ids = [run_id for run_id in ids if run_id not in runs or runs[run_id].is_open]
         if not open_ids:
             return [runs[run_id] for run_id in ids]
+        for run_id in open_ids if time.monotonic() - started_at > ARRIVAL_TIMEOUT_SECONDS else ():
+            if run_id not in runs and not read_run_list(Path(state_directory)).disconnected_servers:
+                raise ConfigError(f"this agent has no run {run_id}; see `duotrain runs`")
         if timeout_seconds is not None and time.monotonic() - started_at > timeout_seconds:
             raise DuotrainError(
                 f"run {open_ids[0]} has not ended within {timeout_seconds} s; see `duotrain runs`"

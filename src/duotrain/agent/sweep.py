@@ -4,7 +4,6 @@ import copy
 import itertools
 import math
 import secrets
-import tomllib
 from collections.abc import Mapping, Sequence, Sized
 from pathlib import Path
 
@@ -15,7 +14,7 @@ from duotrain.agent.assessment import check_warm_start
 from duotrain.agent.channel import MAX_BATCH_LENGTH
 from duotrain.agent.parameters import read_parameters, set_parameter
 from duotrain.config.job_file import parse_job
-from duotrain.config.job_parser import read_job_text
+from duotrain.config.job_parser import parse_toml, read_job_text
 from duotrain.errors import ConfigError
 from duotrain.nn.pytorch.module_fingerprint import list_factories
 from duotrain.protocol.release_policy import requires_consent
@@ -54,7 +53,7 @@ def expand_sweep(
         _validate_job(text, str(job_path))
         return [(text, {})]
     try:
-        base_document = tomllib.loads(text)
+        base_document = parse_toml(text)
     except (ValueError, RecursionError):
         parse_job(text, str(job_path))  # Raises the error with its remedy.
         raise
@@ -89,6 +88,6 @@ def _validate_job(text: str, source: str) -> bool:
 
 def _parse_value(text: str) -> object:
     try:
-        return tomllib.loads(f"value = {text}")["value"]
+        return parse_toml(f"value = {text}")["value"]
     except (ValueError, RecursionError):
         return text

@@ -1,6 +1,5 @@
 """The commands that set up a consortium: `keygen`, `consortium`, `proxy-config` and `hash`."""
 
-import contextlib
 from datetime import timedelta
 from pathlib import Path
 from typing import Annotated
@@ -263,12 +262,20 @@ def _set_agent_addresses(consortium: Consortium, *addresses: str | None) -> Cons
 
 
 def _read_existing_table(path: Path, party_names: set[str]) -> RunTable:
-    """A run's parties are fixed, so a file with other parties is another run's."""
-    with contextlib.suppress(ConfigError):
+    """A run's parties are fixed, so a file with other parties is another run's.
+
+    Raise ConfigError for an invalid file, whose table may hold the run's approvals.
+    """
+    if not path.is_file() or not path.stat().st_size:
+        return RunTable()
+    try:
         existing = load_consortium(path)
-        if {party.name for party, _ in existing.iterate_parties()} == party_names:
-            return existing.run
-    return RunTable()
+    except ConfigError as error:
+        raise ConfigError(
+            f"{error}. Replacing it would lose its [run] table, so correct it or move it away first"
+        ) from error
+    is_same_run = {party.name for party, _ in existing.iterate_parties()} == party_names
+    return existing.run if is_same_run else RunTable()
 
 
 def _amend_table(table: RunTable, run_id: str | None, release_step: int | None) -> RunTable:

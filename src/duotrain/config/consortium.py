@@ -15,7 +15,7 @@ from typing import Literal, NamedTuple, TypeAlias
 
 import msgspec
 
-from duotrain.config.job_parser import describe_syntax_remedy
+from duotrain.config.job_parser import describe_syntax_remedy, parse_toml
 from duotrain.config.run_table import DEFAULT_RUN_TABLE, RunTable
 from duotrain.errors import ConfigError
 from duotrain.storage.atomic_file import PUBLIC_MODE, open_replacement
@@ -206,7 +206,7 @@ def check_party_name(name: str) -> None:
 def load_consortium(path: Path) -> Consortium:
     """Read and validate a consortium file. Certificates are not parsed until TLS needs them."""
     try:
-        tables = tomllib.loads(text := path.read_text(encoding="utf-8-sig"))
+        tables = parse_toml(text := path.read_text(encoding="utf-8-sig"))
         if isinstance(version := tables.get("version"), str):
             raise ConfigError(f"version is a string; write version = {FORMAT_VERSION}, unquoted")
         if version is None:

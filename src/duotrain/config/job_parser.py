@@ -18,6 +18,10 @@ _ROW_COUPLING_LAYER = re.compile(r"batch_?(re)?norm", re.IGNORECASE)
 
 _RULES_FIELD_NAME = "rules"  # A job file must not set `Job.rules`.
 
+MAX_KEY_PART_COUNT = 16
+_KEY_PART = r"""\.[ \t]*+(?:[\w-]++|"(?:[^"\\\n]|\\.)*+"|'[^'\n]*+')[ \t]*+"""
+_LONG_KEY = re.compile(f"(?:{_KEY_PART}){{{MAX_KEY_PART_COUNT}}}")
+
 T = TypeVar("T")
 
 
@@ -35,9 +39,17 @@ def read_job_text(path: Path) -> str:
         raise ConfigError(f"{path}: the job file is not UTF-8; save it as UTF-8") from error
 
 
+def parse_toml(text: str) -> dict[str, Any]:
+    """Raise ValueError for invalid TOML, and for a long dotted key, which takes quadratic time."""
+    if match := _LONG_KEY.search(text):
+        line_number = text.count("\n", 0, match.start()) + 1
+        raise ValueError(f"a key has more than {MAX_KEY_PART_COUNT} parts (at line {line_number})")
+    return tomllib.loads(text)
+
+
 def decode_job_text(text: str, job_type: type[T], source: str) -> T:
     try:
-        document = tomllib.loads(text)
+        document = parse_toml(text)
     except (ValueError, RecursionError) as error:
         remedy = describe_syntax_remedy(text, str(error))
         raise ConfigError(f"{source}: invalid TOML: {error}; {remedy}") from error

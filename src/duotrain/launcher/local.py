@@ -47,6 +47,7 @@ from duotrain.launcher.supervisor import Node, Supervisor
 from duotrain.model_file import resolve_run_rules
 from duotrain.net.identities.identity import generate_identity, has_identity, load_identity
 from duotrain.net.proxies.http_proxy import DIRECT_ENVIRONMENT
+from duotrain.nn.pytorch.module_fingerprint import get_module_environment
 from duotrain.protocol.release_policy import PLAINTEXT_OPTION, SHARING_OPTION
 from duotrain.runtime.memory import check_local_memory
 from duotrain.runtime.open_files import check_file_limit
@@ -107,7 +108,7 @@ class Launcher:
     def __init__(self, options: LocalOptions) -> None:
         """Validate the job and find the data files, without changing the run directory."""
         self.options = options
-        job = load_job(options.job_path)
+        job = self._submitted_job = load_job(options.job_path)
         if job.training.trial:
             raise ConfigError("training.trial releases no model, which `local` needs; remove it")
         self.job = resolve_run_rules(job, _find_setup_version(options.run_directory))
@@ -195,10 +196,13 @@ class Launcher:
     ) -> dict[str, Any] | None:
         """Return the result, or None once a stop is requested."""
         orchestrators = self._supervisor.nodes[: self._coordinator_count]
-        started_at = time.time()
+        started_at, checked_at = time.time(), 0.0
         committed_step = first_step - 1
         while not self._is_stop_requested:
             self._supervisor.poll_nodes()
+            if (start_time := max(node.started_at for node in self._supervisor.nodes)) > checked_at:
+                checked_at = start_time
+                self._check_job_file()
             status = get_run_status(self._run.path)
             if status.committed_step > committed_step:
                 self._supervisor.record_progress()
@@ -217,6 +221,14 @@ class Launcher:
                 return result
             time.sleep(POLL_INTERVAL_SECONDS)
         return None
+
+    def _check_job_file(self) -> None:
+        """Call after a node's start, because the node reads the file again."""
+        if load_job(self.options.job_path) != self._submitted_job:
+            raise ConfigError(
+                f"{self.options.job_path} has changed during the run, and a restarted node needs "
+                "the run's job; restore the file, and run the same command again to resume"
+            )
 
     def _list_silo_paths(self) -> list[SiloPaths]:
         return [
@@ -328,7 +340,8 @@ class Launcher:
         for name, value in flags.items():
             if value is not None:
                 command += [f"--{name}", str(value)]
-        return Node(party_name, state_directory, command, environment=DIRECT_ENVIRONMENT, role=role)
+        environment = DIRECT_ENVIRONMENT | get_module_environment(self.job)
+        return Node(party_name, state_directory, command, environment=environment, role=role)
 
 
 def _has_setup_record(run_directory: Path) -> bool:

@@ -9,7 +9,7 @@ from duotrain.errors import ConfigError, StorageError
 from duotrain.inspection.status import RunStatus, get_effective_state, interpret_status
 from duotrain.launcher.run_directory import HELPER, ORCHESTRATOR, RunDirectory
 from duotrain.model_file import RESULT_FILE_NAME
-from duotrain.monitoring.status_files import read_node_status
+from duotrain.monitoring.status_files import NodeStatus, read_node_status
 from duotrain.silo.state_files.release_store import read_verified_result
 
 
@@ -36,9 +36,22 @@ def get_run_status(run_directory: Path) -> RunStatus:
         elif state in ("stopped", "unresponsive", "failed"):
             state = "waiting"
             status.waiting_since = {ORCHESTRATOR: status.updated_at}
+    elif state == "stopped" and (failure := _find_failure(run)):
+        state, status.detail = "failed", f"{failure.party}: {failure.detail}"
     if helper is not None:
         status.uncopied_record_count = status.uncopied_record_count or helper.uncopied_record_count
     return interpret_status(status, state, _find_own_result(run) if state == "finished" else {})
+
+
+def _find_failure(run: RunDirectory) -> NodeStatus | None:
+    """Return the status of a node whose error ended the last launcher."""
+    with contextlib.suppress(OSError):
+        launcher_start_time = run.lock_path.stat().st_mtime
+        for directory in run.find_state_directories(includes_workers=True):
+            status = read_node_status(directory)
+            if status and status.state == "failed" and status.started_at >= launcher_start_time:
+                return status
+    return None
 
 
 def _find_own_result(run: RunDirectory) -> dict[str, Any]:

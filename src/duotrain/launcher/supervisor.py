@@ -16,7 +16,12 @@ import msgspec
 
 from duotrain.errors import DuotrainError, find_claim_origin
 from duotrain.launcher.fork_safety import close_after_fork
-from duotrain.monitoring.status_files import MAX_FILE_BYTES, read_node_status, write_atomically
+from duotrain.monitoring.status_files import (
+    MAX_FILE_BYTES,
+    NodeStatus,
+    read_node_status,
+    write_atomically,
+)
 from duotrain.storage.atomic_file import PRIVATE_DIRECTORY_MODE, create_directory
 from duotrain.system.exit_status import (
     ERROR_PREFIX,
@@ -64,10 +69,19 @@ class Node:
     """The command's name if it trains, such as "worker"."""
     process: subprocess.Popen[bytes] | None = None
     child_process_ids: list[int] = field(default_factory=list)
+    started_at: float = 0.0
+    """Unix seconds. A later status is this start's, also under a profiler that forks."""
     finished_at: float | None = None
     earliest_start_time: float = 0.0
     crash_count: int = 0
     kill_count: int = 0
+
+    def read_status(self) -> NodeStatus | None:
+        """Return the status of the current `process`, or of the node that it wraps."""
+        if self.process is None or (status := read_node_status(self.state_directory)) is None:
+            return None
+        is_own = status.process_id == self.process.pid or status.started_at > self.started_at
+        return status if is_own else None
 
 
 class Supervisor:
@@ -118,9 +132,9 @@ class Supervisor:
             self._status_read_order, min(STATUS_READS_PER_POLL, len(self.nodes))
         ):
             _rotate_log(node.state_directory / LOG_FILE)
-            status = read_node_status(node.state_directory)
-            if status and node.process and status.process_id == node.process.pid:
-                node.child_process_ids = status.child_process_ids
+            if node.process and (status := node.read_status()):
+                wrapped_ids = {status.process_id} - {node.process.pid}
+                node.child_process_ids = [*wrapped_ids, *status.child_process_ids]
         self._write_process_ids()
 
     def record_progress(self) -> None:
@@ -146,6 +160,7 @@ class Supervisor:
 
     def _start_node(self, node: Node) -> None:
         create_directory(node.state_directory, PRIVATE_DIRECTORY_MODE)
+        node.started_at = time.time()
         with (node.state_directory / LOG_FILE).open("ab") as log_file:
             node.process = subprocess.Popen(
                 node.command,
@@ -170,17 +185,25 @@ class Supervisor:
             os.sched_setaffinity(process_id, cores[COORDINATOR_CORE_COUNT:])
 
     def _handle_exit(self, node: Node, process: subprocess.Popen[bytes]) -> None:
+        status = node.read_status() if process.returncode == 0 else None
         node.process, node.child_process_ids = None, []
         if process.returncode == EXIT_FINAL_FAILURE:
             name, text = find_claim_origin(node.party_name, _read_last_error(node))
             raise NodeFailedError(f"{name}: {text}")
         # A node also exits with 0 after SIGTERM, so only its status shows that it has finished.
-        status = read_node_status(node.state_directory) if process.returncode == 0 else None
-        if status and status.process_id == process.pid and status.state == "finished":
+        if status and status.state == "finished":
             node.finished_at = time.monotonic()
             self.finished_parties.add(node.party_name)
-            # Other nodes may finish repeatedly while the orchestrator waits for a late one.
-            node.crash_count += node is self.nodes[0]
+            # Other nodes may finish repeatedly while the orchestrator waits for a late one. So may
+            # the orchestrator, while a silo that has yet to finish is still reading its table.
+            has_late_silo = any(
+                each.role == "silo"
+                and each.process
+                and each.party_name not in self.finished_parties
+                for each in self.nodes
+            )
+            if node is self.nodes[0] and not (has_late_silo and node.crash_count):
+                node.crash_count += 1
         elif not is_crash_status(process.returncode):
             node.kill_count += 1
         else:

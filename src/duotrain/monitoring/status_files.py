@@ -4,6 +4,7 @@ They are diagnostics: recovery never reads them and they are not synced to disk.
 step numbers, durations and byte counts, and never a value that promise P3 protects.
 """
 
+import errno
 import functools
 import os
 from collections.abc import Collection, Iterable
@@ -98,8 +99,11 @@ def read_node_status(state_directory: Path) -> NodeStatus | None:
 def append_json_lines(path: Path, entries: Iterable[dict[str, Any]]) -> None:
     """Append `entries` to `path`, and rotate the file once it reaches MAX_FILE_BYTES."""
     encoder = msgspec.json.Encoder(enc_hook=_encode_other_type)
-    with path.open("ab") as file:
-        file.write(encoder.encode_lines(entries))
+    with path.open("ab", buffering=0) as file:
+        content, start = encoder.encode_lines(entries), file.tell()
+        if file.write(content) < len(content):  # A partial line would swallow the next entry.
+            file.truncate(start)
+            raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC), str(path))
         size_bytes = file.tell()
     if size_bytes >= MAX_FILE_BYTES:
         path.replace(path.with_name(path.name + ".1"))

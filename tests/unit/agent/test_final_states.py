@@ -12,6 +12,7 @@ from duotrain.agent import submitter
 from duotrain.agent.approver import Approver
 from duotrain.agent.control import DecisionRequest
 from duotrain.agent.run_files import RunnerResult, get_run_files, write_json_file
+from duotrain.agent.run_list import RUN_LIST_FILE_NAME, RunList
 from duotrain.agent.runs import RunIndex, get_slot_holders
 from duotrain.agent.service import Agent
 from duotrain.agent.statements import (
@@ -203,3 +204,10 @@ def test_waiting_for_a_failed_run_is_an_error(files, store):
     with pytest.raises(DuotrainError, match="is failed"):
         print_runs([run_id], state_directory=files.directory, waits=True)
     print_runs(state_directory=files.directory, waits=True)
+
+
+def test_waiting_for_an_unknown_run_is_an_error(files, monkeypatch):
+    monkeypatch.setattr("duotrain.agent.client.ARRIVAL_TIMEOUT_SECONDS", 0)
+    write_json_file(files.directory / RUN_LIST_FILE_NAME, RunList([], []))
+    with pytest.raises(ConfigError, match="has no run"):
+        api.wait_for_runs(RUN_ID, files.directory, timeout_seconds=60)

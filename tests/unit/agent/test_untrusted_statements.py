@@ -154,7 +154,7 @@ def test_parameters_must_describe_the_job(tmp_path):
 )
 def test_job_that_is_expensive_to_parse_is_refused(tmp_path, job):
     request = AssessmentRequest(job, "january", (ALPHA,), False, False, Policy(), str(tmp_path))
-    assert "too much time or memory" in asyncio.run(request_assessment(request)).refusal
+    assert "more than 16 parts" in asyncio.run(request_assessment(request)).refusal
 
 
 def test_outcome_of_another_party_hides_no_local_cause(files, store, monkeypatch):

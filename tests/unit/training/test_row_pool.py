@@ -36,6 +36,7 @@ JOBS = {
         "model": {"loss": {"type": "bce", "pos_weight": 1000.0}},
         "training": {"optimizer": ADAM},
     },
+    "listed_integer_above_64_bits": {"data": {"categorical": {"merchant": {"values": [10**20]}}}},
     "no_silo_layers": {"model": {"silo": []}},
     "no_server_layers": {"model": {"silo": [LINEAR, RELU, OUTPUT], "server": []}},
     "fewer_rows_than_processes": {"training": {"batch_size": 2}},

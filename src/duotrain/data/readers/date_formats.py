@@ -1,7 +1,6 @@
 """The date formats that a bank names for a table, in a file with the table's name plus `.toml`."""
 
 import re
-import tomllib
 from contextlib import suppress
 from datetime import UTC, datetime
 from pathlib import Path
@@ -12,6 +11,7 @@ import msgspec
 from duotrain.config.category_folding import fold_text
 from duotrain.config.category_values import NULL_TEXT, CategoryError
 from duotrain.config.job import Job
+from duotrain.config.job_parser import parse_toml
 from duotrain.data.sources.files import OPTIONS_SUFFIX
 from duotrain.errors import DataError
 
@@ -84,7 +84,7 @@ def read_date_formats(job: Job, table_path: Path, is_strict: bool) -> dict[str, 
         return {}
     path = get_options_path(table_path)
     try:
-        document = tomllib.loads(path.read_text(encoding="utf-8-sig"))
+        document = parse_toml(path.read_text(encoding="utf-8-sig"))
         options = msgspec.convert(document, _TableOptions)
     except (FileNotFoundError, NotADirectoryError):
         return {}

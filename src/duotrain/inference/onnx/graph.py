@@ -118,6 +118,12 @@ def _add_validity(builder: GraphBuilder, invalid_flags: Sequence[str]) -> onnx.V
     for node in builder.nodes:
         for names in node.input, node.output:
             names[:] = [unmasked_names.get(name, name) for name in names]
+    if list_factories(builder.model.job):  # A module may not accept every valid input.
+        logits = unmasked_names["logits"]
+        is_nan = builder.add_node("IsNaN", builder.add_node("Sub", logits, logits))  # Or infinite.
+        flags = builder.add_node("Cast", is_nan, to=TensorProto.INT64)
+        counts = builder.add_node("ReduceSum", flags, builder.add_constant([1]), keepdims=0)
+        invalid_flags = [*invalid_flags, builder.add_node("Cast", counts, to=TensorProto.BOOL)]
     is_valid = builder.add_node("Not", builder.add_any(*invalid_flags), output="is_valid")
     mask = builder.add_node("Unsqueeze", is_valid, builder.add_constant([1]))
     for name, unmasked_name in unmasked_names.items():

@@ -8,10 +8,12 @@ request.csr      a signing request for the party's CA, after `keygen --csr`
 In an encrypted identity, the passphrase encrypts the storage key, and that encrypts the TLS keys.
 """
 
+import contextlib
 import hmac
 import os
 import re
 import secrets
+import stat
 import tempfile
 from dataclasses import dataclass, field, replace
 from datetime import timedelta
@@ -286,10 +288,18 @@ def _read_private_file(path: Path) -> bytes:
 
 
 def _write_file(path: Path, content: bytes, mode: int) -> None:
-    """Replace `path` atomically and durably. The file has `mode` from its creation."""
+    """Replace `path` atomically and durably. The file has `mode` from its creation.
+
+    If the node reads the identity through its group, the file gets that group and its access.
+    """
     try:
         create_directory(path.parent, PRIVATE_DIRECTORY_MODE)
         with open_replacement(path, mode=mode) as file:
+            with contextlib.suppress(FileNotFoundError):
+                status = (path.parent / _METADATA_FILE_NAME).stat()
+                if status.st_mode & stat.S_IRGRP and status.st_gid != os.getegid():
+                    os.fchown(file.fileno(), -1, status.st_gid)
+                    os.fchmod(file.fileno(), mode | stat.S_IRGRP)
             file.write(content)
     except OSError as error:
         raise ConfigError(f"cannot write {path}: {error.strerror}") from error

@@ -5,6 +5,8 @@ and would change with a comment. See journal/torch-modules.md.
 """
 
 import hashlib
+import os
+import sys
 from collections.abc import Mapping
 
 import msgspec
@@ -16,6 +18,12 @@ from duotrain.nn.pytorch.inspection import describe_module, list_module_sources
 from duotrain.nn.pytorch.layer import add_module_parameters, load_graph
 from duotrain.nn.pytorch.projections import compute_projections
 from duotrain.ring.types import Floats
+
+
+def get_module_environment(job: Job) -> dict[str, str]:
+    """Return the variables with which another process imports the factories that this one does."""
+    paths = map(os.path.abspath, sys.path)
+    return {"PYTHONPATH": os.pathsep.join(paths)} if list_factories(job) else {}
 
 
 def list_factories(job: Job) -> list[str]:

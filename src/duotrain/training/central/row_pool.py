@@ -177,9 +177,10 @@ class RowPool:
                     process_group=0,  # Ctrl-C then reaches only this process.
                 )
             self._children.append((process, connection))
-        self._broadcast(self._job)
+        # MessagePack cannot encode a listed integer above 64 bits.
+        self._broadcast(msgspec.json.encode(self._job))
 
-    def _broadcast(self, message: Job | _AddRows | _SumTerms) -> None:
+    def _broadcast(self, message: bytes | _AddRows | _SumTerms) -> None:
         encoded = msgspec.msgpack.encode(message)
         for _, connection in self._children:
             with contextlib.suppress(ConnectionError):  # The wait for the reply reports it.
@@ -201,7 +202,8 @@ class RowPool:
 
 
 def _serve_commands(connection: Connection, descriptor: int, index: int, count: int) -> None:
-    model = create_central_model(msgspec.msgpack.decode(connection.recv_bytes(), type=Job))
+    content = msgspec.msgpack.decode(connection.recv_bytes(), type=bytes)
+    model = create_central_model(msgspec.json.decode(content, type=Job))
     memory = _PoolMemory(model, count, descriptor)
     decoder = msgspec.msgpack.Decoder(_AddRows | _SumTerms)
     while True:

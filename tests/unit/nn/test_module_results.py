@@ -1,6 +1,7 @@
-"""As in PyTorch, weight decay spares the parameters that a module cuts off from the gradient."""
+"""A module's weights, graph and invalid rows are those that PyTorch would give."""
 
 import numpy as np
+import onnxruntime
 import pytest
 
 from duotrain import api
@@ -21,6 +22,10 @@ class FrozenEncoder(nn.Module):
         with torch.no_grad():
             features = self.encoder(inputs).tanh()
         return self.head(features) * self.scale.detach()
+
+class LogEncoder(nn.Linear):
+    def forward(self, inputs):
+        return super().forward((inputs + 10).log())
 
 def create_configured(in_features, out_features):
     with open(__file__ + ".activation") as file:
@@ -62,3 +67,14 @@ def test_each_api_call_captures_the_module_again(tmp_path, source_path):
         source_path.with_suffix(".py.activation").write_text(activation)
         weights.append(train_tensors(workspace)["silo.0.0.weight"])
     assert not np.array_equal(*weights)
+
+
+def test_row_for_which_a_module_gives_nan_is_invalid_in_onnx(tmp_path, source_path):
+    factory = "frozen_encoder:LogEncoder"
+    module = {"type": "torch", "factory": factory, "out_features": 8}
+    workspace = create_workspace(tmp_path, job={"model": {"silo": [module]}})
+    train_tensors(workspace, steps=2)
+    api.export_model(workspace.run_directory, tmp_path / "model.onnx", factories=[factory])
+    rows = np.array([[1.0, 0, 0, 0], [1.0, -30, 0, 0]])
+    session = onnxruntime.InferenceSession(tmp_path / "model.onnx")
+    assert session.run(["is_valid"], {"numeric": rows})[0].tolist() == [True, False]
