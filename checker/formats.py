@@ -62,7 +62,7 @@ class Record(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
     row_counts: list[int]
     debts: list[int]
     roster: list[RosterEntry]
-    setup_version: Literal[0, 3, 4, 5, 6] = 0
+    setup_version: Literal[0, 3, 4, 5, 6, 7] = 0
     tags: tuple[Fingerprint, Fingerprint] | None = None
     rewind_count: int = 0
     run_id: Name | None = None

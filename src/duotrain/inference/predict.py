@@ -15,13 +15,13 @@ from duotrain.errors import ConfigError, DataError
 from duotrain.inference.score_writer import write_tables
 from duotrain.inference.untrained_columns import neutralize_untrained_columns
 from duotrain.model_file import Model, read_runnable_model
-from duotrain.nn.float_model import FloatModel
+from duotrain.nn.float_model import BLOCK_ROW_COUNT, FloatModel
 from duotrain.nn.losses import compute_scores
 from duotrain.ring.types import Floats
 from duotrain.system.resources import get_core_count
 
 # The activations of this many rows stay in the processor's cache; see journal/inference.md.
-_SLICE_ROW_COUNT = 512
+_SLICE_ROW_COUNT = 3 * BLOCK_ROW_COUNT
 _MAX_THREAD_COUNT = 16
 
 

@@ -45,7 +45,13 @@ from duotrain.launcher.run_table import choose_run_table, move_earlier_replicas,
 from duotrain.launcher.status import get_run_status
 from duotrain.launcher.supervisor import Node, Supervisor
 from duotrain.model_file import resolve_run_rules
-from duotrain.net.identities.identity import generate_identity, has_identity, load_identity
+from duotrain.net.identities.certificates import has_expired
+from duotrain.net.identities.identity import (
+    generate_identity,
+    has_identity,
+    load_identity,
+    rotate_certificate,
+)
 from duotrain.net.proxies.http_proxy import DIRECT_ENVIRONMENT
 from duotrain.nn.pytorch.module_fingerprint import get_module_environment
 from duotrain.protocol.release_policy import PLAINTEXT_OPTION, SHARING_OPTION
@@ -250,7 +256,9 @@ class Launcher:
         def get_certificates(name: str) -> tuple[str, ...]:
             directory = self._run.get_identity_directory(name)
             if has_identity(directory):
-                return (load_identity(directory).certificate,)
+                if has_expired((identity := load_identity(directory)).certificate):
+                    identity = rotate_certificate(directory)
+                return (identity.certificate,)
             if name in absent_names:  # The consortium file needs a certificate, but no node does.
                 with tempfile.TemporaryDirectory(prefix="duotrain-") as temporary_directory:
                     return (generate_identity(name, Path(temporary_directory)).certificate,)

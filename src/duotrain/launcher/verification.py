@@ -25,6 +25,9 @@ from duotrain.launcher.run_directory import RunDirectory
 from duotrain.launcher.supervisor import Node, NodeFailedError, Supervisor
 from duotrain.model_file import MODEL_FILE_NAME, read_model
 from duotrain.monitoring.status_files import read_node_status
+from duotrain.net.identities.certificates import has_expired
+from duotrain.net.proxies.http_proxy import DIRECT_ENVIRONMENT
+from duotrain.nn.pytorch.module_fingerprint import get_module_environment
 from duotrain.protocol.release_policy import SHARING_OPTION
 from duotrain.runtime.open_files import check_file_limit
 from duotrain.storage.atomic_file import PRIVATE_DIRECTORY_MODE, create_directory
@@ -58,7 +61,8 @@ class VerificationLauncher:
         silo_files = find_silo_files(data_directory.absolute(), is_new_run=False)
         self._silo_names = list(silo_files)
         history = read_history_ends(run.find_active_directory())
-        check_same_run(history, run_directory, load_job(job_path), self._silo_names)
+        check_same_run(history, run_directory, job := load_job(job_path), self._silo_names)
+        environment = DIRECT_ENVIRONMENT | get_module_environment(job)
         server_directory = get_verification_directory(run.find_active_directory())
         self._consortium_path = server_directory / run.consortium_path.name
 
@@ -67,7 +71,9 @@ class VerificationLauncher:
             arguments += "--identity", run.get_identity_directory(name)
             arguments += "--state-dir", (directory := run.find_state_directory(name))
             command = [*command_prefix, role, VERIFY_OPTION, *map(str, arguments)]
-            return Node(name, get_verification_directory(directory), command)
+            return Node(
+                name, get_verification_directory(directory), command, environment=environment
+            )
 
         nodes = [create_node(name, name) for name in SERVER_NAMES]
         for name, path in silo_files.items():
@@ -118,6 +124,12 @@ class VerificationLauncher:
     def _write_consortium(self, addresses: list[Address]) -> None:
         """The file needs a worker for each server, although none runs."""
         trained = load_consortium(self._run.consortium_path)
+        for party, _ in trained.iterate_parties():
+            if all(map(has_expired, party.certificates)):
+                raise ConfigError(
+                    f"the certificate of {party.name} has expired; repeat the run's "
+                    "`duotrain local`, which renews it"
+                )
         orchestrator, helper = (
             Server(server.name, addresses[index], (addresses[index + 2],), server.certificates)
             for index, server in enumerate(trained.servers)

@@ -36,6 +36,8 @@ from duotrain.ring.fixed import decode_fixed
 from duotrain.ring.types import Floats, Words
 
 _NO_PARAMETERS = np.empty(0)
+BLOCK_ROW_COUNT = 192
+"""A multiple of the rows in a tile of each of OpenBLAS's x86 kernels."""
 
 
 class TrainingBatch(NamedTuple):
@@ -160,11 +162,28 @@ def _apply_residual(
     return inputs + outputs, backward
 
 
+def _multiply_in_blocks(inputs: Floats, matrix: Floats) -> Floats:
+    """Return `inputs @ matrix`, with equal results for equal rows, so that their scores tie.
+
+    BLAS rounds a partial tile differently, and selects its kernel by the shape.
+    """
+    row_count, width = inputs.shape
+    full_count = row_count - row_count % BLOCK_ROW_COUNT
+    outputs = np.empty((row_count, matrix.shape[1]))
+    blocks = np.ascontiguousarray(inputs[:full_count]).reshape(-1, BLOCK_ROW_COUNT, width)
+    np.matmul(blocks, matrix, outputs[:full_count].reshape(-1, BLOCK_ROW_COUNT, matrix.shape[1]))
+    if remainder := row_count - full_count:
+        last_block = np.zeros((BLOCK_ROW_COUNT, width))
+        last_block[:remainder] = inputs[full_count:]
+        outputs[full_count:] = (last_block @ matrix)[:remainder]
+    return outputs
+
+
 def _apply_linear(
-    spec: LinearSpec, weights: Floats, inputs: Floats, _: TrainingBatch | None
+    spec: LinearSpec, weights: Floats, inputs: Floats, batch: TrainingBatch | None
 ) -> tuple[Floats, Backward]:
     matrix, bias = np.split(weights.reshape(-1, spec.out_features), [inputs.shape[1]])
-    outputs = inputs @ matrix
+    outputs = _multiply_in_blocks(inputs, matrix) if batch is None else inputs @ matrix
     if spec.bias:
         outputs += bias
 

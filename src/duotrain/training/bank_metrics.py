@@ -109,10 +109,13 @@ def evaluate_banks(
     executor: Executor,
 ) -> None:
     """Write the metrics of the model in `directory`, given each bank's data and row indexes."""
+    from threadpoolctl import threadpool_limits
+
     released = read_model(directory / MODEL_FILE_NAME)
     names = [name for name, (_, indexes) in banks.items() if len(indexes)]
     evaluations = {name: BankEvaluation(model, released, *banks[name]) for name in names}
-    list(executor.map(lambda item: list(item.iterate_chunks()), evaluations.values()))
+    with threadpool_limits(1):  # BLAS's threads would round equal rows differently.
+        list(executor.map(lambda item: list(item.iterate_chunks()), evaluations.values()))
     metrics = {name: item.metrics for name, item in evaluations.items()}
     write_bank_metrics(directory, compute_model_digest(released.tensors), metrics)
 

@@ -38,7 +38,7 @@ from duotrain.training.central.plain_rows import create_central_model
 from duotrain.training.silo_rows.silo_data import SiloData
 from duotrain.training.silo_state import SiloState
 from duotrain.verification import messages
-from duotrain.verification.chain import Chain, fetch_chain
+from duotrain.verification.chain import Chain, ChainDownload
 from duotrain.verification.comparison import check_model_categories
 from duotrain.verification.replay import Outputs, Replay
 from duotrain.verification.result import (
@@ -94,7 +94,7 @@ class VerifyingBank:
         self._snapshots = SnapshotStore(options.state_directory, options.job, head.record_hash)
         self._result = self._load_result()
         self._session: Session | None = None
-        self._is_preparing = False
+        self._download: ChainDownload | None = None
         self._loop = asyncio.get_running_loop()
 
     async def run(self) -> None:
@@ -149,7 +149,10 @@ class VerifyingBank:
         """The servers exit once every bank has a result, possibly while this bank was down."""
 
         def is_needed() -> bool:
-            has_server = self._is_preparing or bool(self._session and self._session.connections)
+            if self._session is None:  # The download's state lasts until the replay is prepared.
+                has_server = bool(self._download and self._download.is_connected)
+            else:
+                has_server = bool(self._session.connections)
             return has_server or self._result.state == "incomplete"
 
         await wait_until_idle(is_needed, self._options.linger_seconds)
@@ -157,11 +160,10 @@ class VerifyingBank:
     async def _run_sessions(self, endpoint: Endpoint) -> None:
         consortium, name = self._options.consortium, self._options.identity.name
         self._report_connecting()
-        chain = await fetch_chain(endpoint, consortium, self._head)
+        self._download = ChainDownload(endpoint, self._head)
+        chain = await self._download.fetch_chain(consortium)
         self._monitor.set_state("preparing")
-        self._is_preparing = True
         replay = await run_in_daemon_thread(lambda: self._create_replay(chain))
-        self._is_preparing = False
         while True:
             session = Session(consortium, name, self._head.record_hash, self._report_connecting)
             self._session = session

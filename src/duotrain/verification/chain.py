@@ -1,5 +1,6 @@
 """Gives a bank the chain that ends in its own head. Each record's hash is in its successor."""
 
+import asyncio
 import contextlib
 from collections.abc import Sequence
 from pathlib import Path
@@ -13,9 +14,12 @@ from duotrain.errors import HaltError
 from duotrain.net.connection import Connection
 from duotrain.net.endpoint import Endpoint
 from duotrain.net.errors import ConnectionClosed
+from duotrain.system.concurrency import run_first
 from duotrain.verification.messages import ChainPart, ChainRequest
 
 PART_RECORD_COUNT = 1024
+HELPER_DELAY_SECONDS = 2.0
+"""How long a bank tries only the orchestrator, before it also asks the helper for the chain."""
 
 
 class Chain(NamedTuple):
@@ -40,39 +44,58 @@ async def send_chain(connection: Connection, records: list[bytes], head_index: i
     connection.send(ChainPart([]))
 
 
-async def fetch_chain(endpoint: Endpoint, consortium: Consortium, head: SiloHead) -> Chain:
-    """Ask one server after the other. Raise HaltError if neither has the chain."""
-    for server in consortium.servers:
-        if chain := await _request_chain(endpoint, server, head):
-            return chain
-    raise HaltError(
-        f"neither server has the chain that ends in this bank's record {head.index}; start both "
-        "with this run's state directories, or check them with `duotrain audit`"
-    )
+class ChainDownload:
+    """Receives the records from the head backward. Each connection continues after the last."""
 
+    def __init__(self, endpoint: Endpoint, head: SiloHead) -> None:
+        self.is_connected = False
+        self._endpoint, self._head_index = endpoint, head.index
+        self._next_index, self._expected_hash = head.index, head.record_hash
+        self._plans: list[tuple[int, ...]] = []
+        self._last_kinds: list[str] = []
+        self._export: Record | None = None
 
-async def _request_chain(endpoint: Endpoint, server: Server, head: SiloHead) -> Chain | None:
-    while True:
-        connection = await endpoint.connect(server.address, server.name, ChainRequest(head.index))
-        with contextlib.closing(connection), contextlib.suppress(ConnectionClosed):
-            return await _receive_chain(connection, head.record_hash)
+    async def fetch_chain(self, consortium: Consortium) -> Chain:
+        """Raise HaltError if neither server has the chain."""
+        servers = list(consortium.servers)
+        while servers:
+            server, connection = await self._connect_to_any(servers)
+            self.is_connected = True
+            with contextlib.closing(connection), contextlib.suppress(ConnectionClosed):
+                if chain := await self._receive_chain(connection):
+                    return chain
+                servers.remove(server)
+            self.is_connected = False
+        raise HaltError(
+            f"neither server has the chain that ends in this bank's record {self._head_index}; "
+            "start both with this run's state directories, or check them with `duotrain audit`"
+        )
 
+    async def _connect_to_any(self, servers: Sequence[Server]) -> tuple[Server, Connection]:
+        links: list[tuple[Server, Connection]] = []
 
-async def _receive_chain(connection: Connection, expected_hash: bytes) -> Chain | None:
-    plans: list[tuple[int, ...]] = []
-    last_kinds: list[str] = []
-    export = None
-    while isinstance(part := (await connection.receive())[0], ChainPart) and part.records:
-        for encoded in part.records:
-            if hash_encoded_record(encoded) != expected_hash:
-                return None
-            record = decode_record(encoded)
-            if record.kind == "setup":
-                return Chain(record, plans[::-1], last_kinds[::-1], export)
-            if not plans:
-                last_kinds.append(record.kind)
-                export = export or (record if record.kind == "export" else None)
-            if record.kind == "step":
-                plans.append(record.row_counts)
-            expected_hash = record.parent_hash
-    return None
+        async def connect_to_server(index: int, server: Server) -> None:
+            await asyncio.sleep(index * HELPER_DELAY_SECONDS)
+            hello = ChainRequest(self._next_index)
+            links.append((server, await self._endpoint.connect(server.address, server.name, hello)))
+
+        await run_first(*(connect_to_server(*item) for item in enumerate(servers)))
+        for _, connection in links[1:]:
+            connection.close()
+        return links[0]
+
+    async def _receive_chain(self, connection: Connection) -> Chain | None:
+        while isinstance(part := (await connection.receive())[0], ChainPart) and part.records:
+            for encoded in part.records:
+                if hash_encoded_record(encoded) != self._expected_hash:
+                    return None
+                record = decode_record(encoded)
+                if record.kind == "setup":
+                    return Chain(record, self._plans[::-1], self._last_kinds[::-1], self._export)
+                if not self._plans:
+                    self._last_kinds.append(record.kind)
+                    self._export = self._export or (record if record.kind == "export" else None)
+                if record.kind == "step":
+                    self._plans.append(record.row_counts)
+                self._next_index, self._expected_hash = record.index - 1, record.parent_hash
+        return None

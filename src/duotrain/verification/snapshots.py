@@ -16,6 +16,8 @@ from duotrain.training.schedule import ChainHead
 MAX_INTERVAL_STEPS = 25
 TABLE_INTERVAL_FACTOR = 6
 """The steps between two snapshots update about this many times the sparse parameter count."""
+MIN_UPDATED_PARAMETER_COUNT = 2**15
+"""A step that updates fewer counts as this many, because it still waits for a sum."""
 SLOT_COUNT = 2
 """No bank is more than one sum ahead of another, so all have one of each other's last two."""
 
@@ -37,7 +39,8 @@ class SnapshotStore:
         self._head_hash = head_hash
         self._interval = min(job.get_checkpoint_interval(), MAX_INTERVAL_STEPS)
         if job.data.sparse_parameter_count:  # A snapshot has the whole tables.
-            step_count = job.data.sparse_parameter_count // job.count_updated_silo_parameters()
+            updated_count = max(job.count_updated_silo_parameters(), MIN_UPDATED_PARAMETER_COUNT)
+            step_count = job.data.sparse_parameter_count // updated_count
             self._interval = max(self._interval, TABLE_INTERVAL_FACTOR * step_count)
 
     def list_steps(self) -> list[int]:

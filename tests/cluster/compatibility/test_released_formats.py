@@ -18,12 +18,12 @@ from duotrain.config.job_file import get_job_hash, load_job
 from duotrain.config.run_rules import RunRules
 from duotrain.data.preparation.cache import get_cache_path
 from duotrain.launcher.supervisor import NodeFailedError
-from duotrain.model_file import MODEL_FILE_NAME
+from duotrain.model_file import MODEL_FILE_NAME, read_model
 from duotrain.nn.pytorch.module_fingerprint import list_factories
 from duotrain.reference.fixed_point import run_reference
 from duotrain.report.page import write_report_page
 from duotrain.training.silo_rows.silo_profile import read_silo_profile
-from duotrain.verification.replay import read_outputs
+from duotrain.verification.replay import Outputs
 from support.cluster_harness import run_cli
 from support.data_fixtures import load_rows
 
@@ -214,9 +214,9 @@ def test_verification_run_confirms_a_private_model_that_banks_validated_from_log
 def test_only_metrics_of_the_first_release_may_differ_from_a_replay(
     release, error, is_accepted, tmp_path
 ):
-    replayed = read_outputs(
-        extract_run(f"{release}/server_only_finished", tmp_path).run_directory, False
-    )
+    directory = extract_run(f"{release}/server_only_finished", tmp_path).run_directory
+    validation = json.loads((directory / "result.json").read_text())["validation"]
+    replayed = Outputs(read_model(directory / "model.safetensors"), validation, False)
     job = replayed.model.job  # A job with silo layers is private too if they have no weights.
     job = replace(job, model=replace(job.model, silo=(DropoutSpec(),)))
     replayed = replayed._replace(model=dataclasses.replace(replayed.model, job=job))

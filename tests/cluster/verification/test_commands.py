@@ -7,15 +7,19 @@ import shutil
 import signal
 import subprocess
 import sys
+from datetime import timedelta
 from pathlib import Path
 
+import msgspec
 import pytest
 
 from cluster.compatibility.archives import extract_run
 from duotrain import api
 from duotrain.cli.main import run_command
+from duotrain.config.consortium import Silo, load_consortium, write_consortium
 from duotrain.errors import DuotrainError
 from duotrain.model_file import MODEL_FILE_NAME, read_model, save_model
+from duotrain.net.identities.identity import rotate_certificate
 from duotrain.verification.replay import Outputs
 from duotrain.verification.result import get_verification_directory, read_result
 from support.cluster_harness import (
@@ -102,6 +106,18 @@ def test_refused_repetition_keeps_the_passes(workspace):
         verify_distributed(workspace)
     arguments = "audit", "--run-dir", str(workspace.run_directory), "--require-verification"
     assert run_command(arguments) == 0
+
+
+def test_expired_certificate_is_refused_until_the_run_renews_it(workspace):
+    path, identities = (workspace.run_directory / x for x in ("consortium.toml", "identities"))
+    certificate = rotate_certificate(identities / SILO, timedelta(seconds=-60)).certificate
+    consortium = load_consortium(path)
+    silos = Silo(SILO, (certificate,)), *consortium.silos[1:]
+    write_consortium(path, msgspec.structs.replace(consortium, silos=silos))
+    with pytest.raises(DuotrainError, match=f"the certificate of {SILO} has expired"):
+        verify_distributed(workspace)
+    workspace.run_cluster()
+    assert {result.state for result in verify_distributed(workspace)} == {"passed"}
 
 
 def test_function_refuses_a_run_directory_with_another_model(workspace):

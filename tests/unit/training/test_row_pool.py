@@ -104,8 +104,9 @@ def test_killed_child_ends_the_run_without_a_model(tmp_path, monkeypatch, childr
         os.kill(children[1].pid, signal.SIGKILL)
         children[1].wait()
 
-    with pytest.raises(HaltError, match=r"child process .* ended with status -9; check the free"):
+    with pytest.raises(HaltError, match=r"child process .* ended with status -9; check") as raised:
         train_with_processes(monkeypatch, create_workspace(tmp_path), 3, on_step=kill_child)
+    assert raised.value.is_transient  # A verifying bank then exits with 75, and is restarted.
     assert not list((tmp_path / "output-3").iterdir())
 
 

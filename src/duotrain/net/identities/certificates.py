@@ -123,6 +123,10 @@ def check_validity_period(pem: str, path: Path) -> None:
         )
 
 
+def has_expired(pem: str) -> bool:
+    return inspect_certificate(pem).not_after < datetime.now(UTC)
+
+
 def matches_private_key(pem: str, key: PrivateKey) -> bool:
     """Return whether the certificate `pem` holds the public key of `key`."""
     return x509.load_pem_x509_certificate(pem.encode()).public_key() == key.public_key()

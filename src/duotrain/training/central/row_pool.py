@@ -25,6 +25,7 @@ from duotrain.nn.pytorch.module_fingerprint import list_factories
 from duotrain.ring.allocator import tune_allocator
 from duotrain.ring.memory_file import create_memory_file
 from duotrain.ring.types import WORD_BYTES, Words
+from duotrain.system.exit_status import is_crash_status
 from duotrain.system.resources import get_core_count
 from duotrain.training.central.plain_rows import (
     CHUNK_ROW_COUNT,
@@ -196,7 +197,7 @@ class RowPool:
                 raise HaltError(
                     f"a child process of the reference ended with status {process.wait()}; "
                     "check the free memory and start again"
-                ) from None
+                ).mark_transient(not is_crash_status(process.returncode)) from None
         if message := next(filter(None, replies), None):
             raise RangeError(message.decode())
 
