@@ -1,7 +1,8 @@
 """The hash of all silos' inputs in order, which confirms a positional split in a warm start.
 
 The setup sum of versions 3 to 5 ends with one fingerprint, or two in a warm start. From version 6
-it has one, with which an evaluation recognizes the rows of training.
+it has one, with which an evaluation recognizes the rows of training. From version 7, a second one
+ignores their order.
 """
 
 from collections.abc import Mapping, Sequence
@@ -25,17 +26,14 @@ FINGERPRINT_BITS = _TERM_BITS - DISCARDED_BITS
 
 def count_fingerprints(job: Job) -> int:
     if job.get_rules().hashes_holdout:
-        return 1
+        return 1 + job.get_rules().has_unordered_fingerprint
     if not job.get_rules().has_row_fingerprint or not job.data.validation_fraction:
         return 0
     return 1 if job.model.warm_start is None else 2
 
 
-def extend_row_hash(row_hash: int, row_count: int, columns: Sequence[Floats]) -> int:
-    """Return the hash of a table of `row_count` rows after appending the rows of `columns`.
-
-    It is the sum of each row's hash times _HASH_BASE ** row_index.
-    """
+def hash_inputs(columns: Sequence[Floats]) -> tuple[int, int]:
+    """Return the sums of the rows' hashes, with and without the factor _HASH_BASE ** row_index."""
     hashes = np.ones(len(columns[0]), np.uint64)
     for column in columns:
         hashes += column.view(np.uint64)
@@ -44,7 +42,7 @@ def extend_row_hash(row_hash: int, row_count: int, columns: Sequence[Floats]) ->
     hashes ^= hashes >> np.uint64(32)
     powers = np.full_like(hashes, _HASH_BASE)
     powers[:1] = 1
-    return join_row_hashes(row_hash, row_count, int(hashes @ powers.cumprod()))
+    return int(hashes @ powers.cumprod()), int(hashes.sum())
 
 
 def join_row_hashes(row_hash: int, row_count: int, later_hash: int) -> int:
@@ -53,13 +51,15 @@ def join_row_hashes(row_hash: int, row_count: int, later_hash: int) -> int:
 
 
 def list_fingerprint_terms(
-    job: Job, silo_name: str, row_hash: int, row_counts: Mapping[str, int]
+    job: Job, silo_name: str, row_hash: int, row_counts: Mapping[str, int], unordered_hash: int = 0
 ) -> list[int]:
     """Return a silo's terms for a replay, which does not repeat `check_fingerprint`."""
     # With the total in the exponent, tables of different sizes keep unrelated bits.
     names = [*takewhile(silo_name.__ne__, row_counts), *row_counts]
     term = _shift_row_hash(row_hash, sum(row_counts[name] for name in names)) % 2**_TERM_BITS
-    return [term, 0][: count_fingerprints(job)]
+    is_unordered = job.get_rules().has_unordered_fingerprint
+    second_term = _shift_row_hash(unordered_hash, sum(row_counts.values())) if is_unordered else 0
+    return [term, second_term % 2**_TERM_BITS][: count_fingerprints(job)]
 
 
 def decode_fingerprint(job: Job, released: Words) -> int | None:
@@ -67,12 +67,17 @@ def decode_fingerprint(job: Job, released: Words) -> int | None:
     return _decode_word(released[-count]) if (count := count_fingerprints(job)) else None
 
 
+def list_unordered_fingerprints(job: Job, released: Words) -> tuple[int, ...]:
+    """Return the fingerprint that ignores the rows' order and silos, if the run has one."""
+    return (_decode_word(released[-1]),) if job.get_rules().has_unordered_fingerprint else ()
+
+
 def check_fingerprint(job: Job, released: Words, expected: int | None) -> None:
     """Raise ConfigError if a stored setup found other rows than the warm-start file's `expected`.
 
     The second fingerprint is 0 if the setup compared no silo.
     """
-    if count_fingerprints(job) < 2 or expected is None:
+    if count_fingerprints(job) < 2 or job.get_rules().hashes_holdout or expected is None:
         return
     if _decode_word(released[-1]) not in (0, expected):
         raise ConfigError(

@@ -8,7 +8,7 @@ from numpy.typing import NDArray
 
 from duotrain.compatibility.row_fingerprints import (
     count_fingerprints,
-    extend_row_hash,
+    hash_inputs,
     join_row_hashes,
 )
 from duotrain.config.job import Job
@@ -28,7 +28,7 @@ class InputSummary(msgspec.Struct, frozen=True):
 
     Attributes:
         populated_columns: Those in which some cell gives the model another input than null does.
-        row_hash: From `extend_row_hash`, or 0 if the run has no row fingerprint.
+        row_hash, unordered_hash: From `hash_inputs`, or 0 if the run has no row fingerprint.
         weight_totals: Of the rows that are not held out. All are 0 without `data.weight`.
         column_forms: The forms of the categorical columns' cells, which their indexes lack.
         class_counts: From `count_class_rows`, of the rows that are not held out.
@@ -42,6 +42,7 @@ class InputSummary(msgspec.Struct, frozen=True):
     column_forms: frozenset[ColumnForm] = frozenset()
     class_counts: tuple[int, ...] = (0,) * CLASS_COUNT * WEIGHT_BIN_COUNT
     validation_positive_count: int = 0
+    unordered_hash: int = 0
 
     def add_values(
         self, job: Job, values: Floats, is_held_out: NDArray[np.bool_] | None = None
@@ -53,10 +54,10 @@ class InputSummary(msgspec.Struct, frozen=True):
             for name, null_value in get_null_values(job).items()
             if name not in self.populated_columns and (np.abs(columns[name] - null_value) > 0).any()
         )
-        row_hash = 0
+        row_hash = unordered_hash = 0
         if count_fingerprints(job):
             inputs = [values[index] for index in list_fingerprint_columns(job)]
-            row_hash = extend_row_hash(self.row_hash, self.row_count, inputs)
+            row_hash, unordered_hash = hash_inputs(inputs)
         totals, labels, weights = self.weight_totals, columns[job.data.label], None
         is_held_out = np.zeros(len(labels), bool) if is_held_out is None else is_held_out
         if job.data.weight:
@@ -66,11 +67,12 @@ class InputSummary(msgspec.Struct, frozen=True):
         positive_count = int(find_positive_rows(job, labels[is_held_out]).sum())
         return InputSummary(
             populated_columns,
-            row_hash,
+            join_row_hashes(self.row_hash, self.row_count, row_hash),
             self.row_count + len(labels),
             totals,
             class_counts=tuple(map(operator.add, self.class_counts, class_counts)),
             validation_positive_count=self.validation_positive_count + positive_count,
+            unordered_hash=join_row_hashes(self.unordered_hash, 0, unordered_hash),
         )
 
     def add_validation_file(self, file: "InputSummary") -> "InputSummary":
@@ -87,6 +89,7 @@ class InputSummary(msgspec.Struct, frozen=True):
             class_counts=tuple(map(operator.add, self.class_counts, later.class_counts)),
             validation_positive_count=self.validation_positive_count
             + later.validation_positive_count,
+            unordered_hash=join_row_hashes(self.unordered_hash, 0, later.unordered_hash),
         )
 
 

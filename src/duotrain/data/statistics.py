@@ -46,7 +46,7 @@ class Statistics:
     row_fingerprint: int | None = None
     """Of the inputs in all training files, in order. None if unknown."""
     earlier_fingerprints: tuple[int, ...] = ()
-    """The `row_fingerprint` of each earlier run in a chain of warm starts."""
+    """The fingerprints of each earlier run of a warm start, and this run's unordered one."""
     column_forms: tuple[ColumnForm, ...] = ()
     """The sorted forms of the hashed columns' cells, in this run and in the earlier ones."""
 

@@ -17,8 +17,9 @@ from duotrain.compatibility.row_fingerprints import (
     count_fingerprints,
     decode_fingerprint,
     list_fingerprint_terms,
+    list_unordered_fingerprints,
 )
-from duotrain.config.job import Job
+from duotrain.config.job import DropoutSpec, GeluSpec, Job, ReluSpec
 from duotrain.data.cell_forms import (
     CELL_FORMS,
     ColumnForm,
@@ -63,7 +64,9 @@ def create_setup_term(
 ) -> Words:
     flags = [name in summary.inputs.populated_columns for name in _list_flagged_columns(job)]
     flags += [item in summary.inputs.column_forms for item in _list_column_forms(job)]
-    hashes = list_fingerprint_terms(job, silo_name, summary.inputs.row_hash, row_counts)
+    hashes = list_fingerprint_terms(
+        job, silo_name, summary.inputs.row_hash, row_counts, summary.inputs.unordered_hash
+    )
     totals = summary.inputs.weight_totals if job.data.weight else ()
     classes = create_comparison_term(job, summary.inputs, len(row_counts), training_row_count)
     words = np.array([*flags, *totals, *classes, *hashes], np.int64)
@@ -132,18 +135,31 @@ def decode_statistics(job: Job, released: Words, earlier: Statistics | None) -> 
     if not job.get_rules().flags_untrained_columns or len(released) != count_setup_words(job):
         return Statistics(statistics.mean, statistics.std)
     flags = zip(_list_flagged_columns(job), released[span.start : span.stop], strict=True)
-    untrained_columns = tuple(
-        name
-        for name, is_populated in flags
-        if not is_populated and (earlier is None or name in (earlier.untrained_columns or ()))
-    )
+    if earlier is None:
+        untrained_columns = tuple(name for name, is_populated in flags if not is_populated)
+    else:
+        untrained_columns = tuple(
+            name
+            for name, is_populated in flags
+            if name in (earlier.untrained_columns or ())
+            and not (is_populated and _trains_inputs(job))
+        )
+    fingerprints = earlier.list_fingerprints() if earlier else ()
     statistics = mark_untrained_columns(job, statistics, untrained_columns)
     return replace(
         statistics,
         row_fingerprint=decode_fingerprint(job, released),
-        earlier_fingerprints=earlier.list_fingerprints() if earlier else (),
+        earlier_fingerprints=fingerprints + list_unordered_fingerprints(job, released),
         column_forms=column_forms,
     )
+
+
+def _trains_inputs(job: Job) -> bool:
+    """Return whether the first layer with weights trains, so that it can learn a new column."""
+    layers = (spec for _, spec, _ in job.iterate_silo_layers())
+    has_weights = any(not isinstance(spec, DropoutSpec | GeluSpec | ReluSpec) for spec in layers)
+    is_frozen = job.model.freeze_silo and has_weights
+    return not (is_frozen and job.get_rules().keeps_frozen_columns_untrained)
 
 
 def check_unchanged_keys(job: Job, released: Words, earlier: Statistics) -> None:
@@ -170,7 +186,8 @@ def check_unchanged_keys(job: Job, released: Words, earlier: Statistics) -> None
 
 
 def _check_new_rows(job: Job, released: Words, earlier: Statistics) -> None:
-    is_trained = decode_fingerprint(job, released) in earlier.list_fingerprints()
+    fingerprints = {decode_fingerprint(job, released), *list_unordered_fingerprints(job, released)}
+    is_trained = not fingerprints.isdisjoint(earlier.list_fingerprints())
     if is_trained and job.data.validation_fraction == 1:
         raise ConfigError(
             "data.validation_fraction = 1 evaluates every row, but model.warm_start was trained "

@@ -56,7 +56,7 @@ class Outputs(NamedTuple):
             return f"the weights after step {model.step} differ from the replay's"
         if columns := find_differing_columns(model, expected):
             return f"the statistics of {format_names(columns)} differ from the replay's"
-        if model.statistics.row_fingerprint != expected.statistics.row_fingerprint:
+        if model.statistics.list_fingerprints() != expected.statistics.list_fingerprints():
             return "the fingerprint of the banks' rows differs from the replay's"
         if self.has_stopped and not replayed.has_stopped:
             return f"the run stopped early at step {model.step}, and the replay does not"

@@ -21,13 +21,14 @@ JOB = {"training": {"steps": 2}}
 
 
 def scan_whole_table(directory, job_fields, table):
-    """Return the moments and the released fingerprint word of one silo with all rows."""
+    """Return the moments and the released fingerprint words of one silo with all rows."""
     central = create_workspace(directory / "central", (len(table),), job_fields, table)
     job, path = api.load_job(central.job_path), central.data_directory / "bank-000.parquet"
     scan = scan_table(job, path, directory / "cache", isolate=False)
-    (term,) = list_fingerprint_terms(job, "bank", scan.inputs.row_hash, {"bank": len(table)})
+    inputs, counts = scan.inputs, {"bank": len(table)}
+    terms = list_fingerprint_terms(job, "bank", inputs.row_hash, counts, inputs.unordered_hash)
     # Only the upper 20 of the term's 48 bits are released.
-    return scan.moments, np.array([(term + 2**27) >> 28]) << 44
+    return scan.moments, np.array([(term + 2**27) >> 28 for term in terms]) << 44
 
 
 def check_released_words(workspace, expected, fingerprint):

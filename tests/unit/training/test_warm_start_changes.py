@@ -108,3 +108,22 @@ def test_reference_replay_follows_a_release_that_omitted_its_validation(tmp_path
     monkeypatch.setattr(fixed_point, "run_reference", run_default_plans)
     paths = workspace.job_path, workspace.data_directory, workspace.run_directory
     assert api.train_reference(*paths, replay_directory=tmp_path)["best_step"] == 4
+
+
+def test_evaluation_refuses_the_trained_rows_in_another_order(tmp_path):
+    table = create_table(400)
+    train_model(tmp_path, "first", {}, table)
+    job = {"data": {"validation_fraction": 1}, "training": {"steps": 0}}
+    job["model"] = {"warm_start": "first/model.safetensors"}
+    with pytest.raises(ConfigError, match="was trained on these data files"):
+        train_model(tmp_path, "second", job, table.take(np.random.default_rng(0).permutation(400)))
+
+
+@pytest.mark.parametrize("is_frozen", [False, True])
+def test_column_without_values_stays_null_until_its_weights_train(tmp_path, is_frozen):
+    data = {"categorical": {"code": {"buckets": 50, "embedding_dim": 4}}}
+    train_model(tmp_path, "first", {"data": data}, create_code_table([None]))
+    model = {"warm_start": "first/model.safetensors", "freeze_silo": is_frozen}
+    train_model(tmp_path, "second", {"data": data, "model": model}, create_code_table(["a", "b"]))
+    null_score, score = score_cells(tmp_path, "second", [None, "b"])
+    assert (score == pytest.approx(null_score, rel=1e-12)) == is_frozen
