@@ -14,6 +14,7 @@ import pytest
 from duotrain.config.job_file import parse_job
 from duotrain.config.run_rules import RunRules
 from duotrain.data.statistics import compute_statistics
+from duotrain.errors import DataError
 from duotrain.training.silo_rows.silo_data import SiloData
 from duotrain.training.silo_rows.silo_profile import add_baseline, read_silo_profile
 
@@ -99,10 +100,6 @@ AMOUNTS = create_columns(1)["amount"]
         ({"label": [0] * ROW_COUNT}, JOB, "no row with label 1"),
         ({"label": [1] * ROW_COUNT}, JOB, "no row with label 0"),
         ({"label": [0] * 4 + [1] * 396}, JOB, "99% of the rows have label 1"),
-        ({"shop": ["4.12346E+14", "7"] * 200}, JOB, "50% of column 'shop' is rounded identifiers"),
-        ({"shop": ["4.1e+11", "4E+14"] * 200}, JOB, "100% of column 'shop' is rounded identifiers"),
-        ({"shop": [4.1e18, 4.1e15] * 200}, JOB, "50% of column 'shop' is rounded identifiers"),
-        ({"shop": np.float32([2e7, 1e7] * 200)}, JOB, "50% of column 'shop' is rounded"),
         ({"amount": AMOUNTS * 100}, JOB, "times larger"),
         ({"amount": AMOUNTS / 100}, JOB, "times smaller"),
         ({"amount": AMOUNTS * 100}, LOG1P_JOB, "standard deviations higher"),
@@ -112,6 +109,24 @@ AMOUNTS = create_columns(1)["amount"]
 )
 def test_outlier_is_named(find_warnings, changes, job_text, expected):
     (warning,) = find_warnings(changes, job_text)
+    assert expected in warning
+
+
+@pytest.mark.parametrize(
+    ("cells", "share"),
+    [
+        (["4.12346E+14", "7"], "50%"),
+        (["4.1e+11", "4E+14"], "100%"),
+        ([4.1e18, 4.1e15], "50%"),
+        (np.float32([2e7, 1e7]), "50%"),
+    ],
+)
+def test_rounded_identifiers_are_refused_except_in_a_stored_run(scan_columns, cells, share):
+    columns = create_columns(0) | {"shop": np.tile(cells, 200)}
+    expected = f"{share} of column 'shop' is rounded identifiers"
+    with pytest.raises(DataError, match=expected):
+        scan_columns(parse_job(JOB), columns)
+    (warning,) = scan_columns(parse_job(JOB).replace_rules(RunRules(6)), columns).profile.warnings
     assert expected in warning
 
 
@@ -184,18 +199,21 @@ def test_rare_flag_and_exact_identifiers_give_no_warning(scan_columns):
 
 @pytest.mark.parametrize(("start", "share"), [(0, "100%"), (380, "20%")])
 def test_validation_file_that_repeats_training_rows_is_named(scan_columns, start, share):
+    """A new run refuses the first file."""
+    job = parse_job(JOB) if start else parse_job(JOB).replace_rules(RunRules(6))
     columns = create_columns(0, 500)
     training = {name: values[:400] for name, values in columns.items()}
     validation = {name: values[start : start + 100][::-1] for name, values in columns.items()}
-    (warning,) = scan_columns(parse_job(JOB), training, validation).profile.warnings
+    (warning,) = scan_columns(job, training, validation).profile.warnings
     assert f"{share} of the validation file repeats rows of the training file" in warning
 
 
 def test_validation_file_is_compared_with_a_training_file_that_was_cached_alone(tmp_path):
     path = write_table(tmp_path / "training.parquet", create_columns(0))
-    for validation_path, warning_count in (None, 0), (path, 1):
-        data = SiloData(parse_job(JOB), path, validation_path, tmp_path / "cache", isolate=False)
-        assert len(data.scan_files().profile.warnings) == warning_count
+    data = SiloData(parse_job(JOB), path, None, tmp_path / "cache", isolate=False)
+    assert data.scan_files().profile.warnings == []
+    with pytest.raises(DataError, match="100% of the validation file repeats"):
+        SiloData(parse_job(JOB), path, path, tmp_path / "cache", isolate=False).scan_files()
 
 
 def test_warm_start_compares_with_the_statistics_of_the_model(scan_columns):

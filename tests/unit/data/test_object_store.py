@@ -212,14 +212,19 @@ def test_failed_download_is_classified_by_its_response(
         check_failure(f"{bucket}/rows", tmp_path, expected, is_transient)
 
 
-def test_short_response_leaves_no_copy(bucket, tmp_path):
+@pytest.mark.parametrize("supports_ranges", [False, True])
+def test_short_response_is_continued_or_leaves_no_copy(bucket, tmp_path, supports_ranges):
     def truncate_download(request):
-        return Response(b"1") if request.method == "GET" and "/rows.csv" in request.path else None
+        is_download = request.method == "GET" and "/rows.csv" in request.path
+        return Response(b"1") if is_download and not (supports_ranges and request.range) else None
 
     with run_s3_server(truncate_download) as client:
-        put_object(client, f"{bucket}/rows.csv", b"12")
-        check_failure(f"{bucket}/rows.csv", tmp_path, "1 read, but total bytes expected is 2", True)
-    assert not any((tmp_path / "s3").iterdir())
+        put_object(client, location := f"{bucket}/rows.csv", b"12")
+        if supports_ranges:
+            assert fetch_table(location, tmp_path).read_bytes() == b"12"
+        else:
+            check_failure(location, tmp_path, "1 read, but total bytes expected is 2", True)
+            assert not any((tmp_path / "s3").iterdir())
 
 
 @pytest.mark.parametrize("may_list_bucket", [False, True])

@@ -25,13 +25,13 @@ CONNECT_TIMEOUT_SECONDS = 5
 IDLE_TIMEOUT_SECONDS = 30
 THREAD_COUNT = 8
 _READ_BYTES = 2**20
+# botocore does not translate a TLS error while it reads a body.
+_CUT_ERRORS = exceptions.HTTPClientError, exceptions.IncompleteReadError, URLLib3SSLError
 _TRANSIENT_ERRORS = (
+    *_CUT_ERRORS,
     exceptions.ConnectionError,
-    exceptions.HTTPClientError,
-    exceptions.IncompleteReadError,
     exceptions.FlexibleChecksumError,
     exceptions.CredentialRetrievalError,
-    URLLib3SSLError,  # botocore does not translate it while it reads a body.
 )
 
 
@@ -73,18 +73,25 @@ class RemoteTable:
             return Listing([*objects, *self._find_options()], directories, markers)
 
     def iterate_chunks(self, item: S3Object) -> Iterator[bytes]:
+        """Continue a cut response, for as long as each one makes progress."""
+        options = {"Bucket": self._bucket, "Key": _get_key(item.location), "IfMatch": item.etag}
+        offset = 0
         with self._translate_errors():
-            key = _get_key(item.location)
-            response = self._client.get_object(Bucket=self._bucket, Key=key, IfMatch=item.etag)
-            with contextlib.closing(response["Body"]) as body:
-                size_bytes = 0
-                for chunk in body.iter_chunks(_READ_BYTES):
-                    size_bytes += len(chunk)
-                    yield chunk
-            # Without Content-Length, a closed connection looks like the end of the object.
-            if size_bytes != item.size_bytes:
-                sizes = {"actual_bytes": size_bytes, "expected_bytes": item.size_bytes}
-                raise exceptions.IncompleteReadError(**sizes)
+            while offset < item.size_bytes:
+                start, byte_range = offset, {"Range": f"bytes={offset}-"} if offset else {}
+                response = self._client.get_object(**options, **byte_range)
+                is_aligned = not start or f" {start}-" in response.get("ContentRange", "")
+                with (
+                    contextlib.closing(response["Body"]) as body,
+                    contextlib.suppress(*_CUT_ERRORS),
+                ):
+                    for chunk in body.iter_chunks(_READ_BYTES) if is_aligned else ():
+                        offset += len(chunk)
+                        yield chunk
+                # Without Content-Length, a closed connection looks like the end of the object.
+                if not start < offset <= item.size_bytes:
+                    sizes = {"actual_bytes": offset, "expected_bytes": item.size_bytes}
+                    raise exceptions.IncompleteReadError(**sizes)
 
     def create_change_error(self) -> DataError:
         return DataError(
@@ -186,12 +193,8 @@ class RemoteTable:
     def _translate_errors(self) -> Iterator[None]:
         try:
             yield
-        except (  # An invalid endpoint gives a ValueError.
-            exceptions.BotoCoreError,
-            exceptions.ClientError,
-            URLLib3SSLError,
-            ValueError,
-        ) as error:
+        # An invalid endpoint gives a ValueError.
+        except (exceptions.BotoCoreError, exceptions.ClientError, ValueError) as error:
             raise self._describe_error(error) from None
 
     def _describe_error(self, error: Exception) -> DataError:
