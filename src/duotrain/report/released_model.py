@@ -11,6 +11,7 @@ from duotrain.inspection.formatting import format_model_step
 from duotrain.model_file import MODEL_FILE_NAME, Model, compute_model_digest, read_model
 from duotrain.silo.state_files.release_store import read_export_hash, read_verified_result
 from duotrain.silo.state_files.validation_log import VALIDATION_FILE_NAME
+from duotrain.verification.result import read_result
 
 _TITLE = "Released model"
 
@@ -44,7 +45,12 @@ def describe_released_model(state_directory: Path, nodes: Sequence[NodeEvidence]
     if not read_verified_result(state_directory, export_hash):
         return refuse_model("or its result file is not the one that this silo received")
     record_hashes = {entry.record_hash for entry in _find_own_chain(state_directory, nodes)}
-    if export_hash not in record_hashes | {_find_head_hash(state_directory, nodes)}:
+    head_hash, digest = _find_head_hash(state_directory, nodes), compute_model_digest(model.tensors)
+    if not export_hash and head_hash and (result := read_result(state_directory)):
+        expected = "passed", head_hash.hex(), digest  # Release 0.1.0 stored no export_hash.
+        if (result.state, result.head_hash, result.model_digest) == expected:
+            export_hash = head_hash
+    if export_hash not in record_hashes | {head_hash}:
         if not export_hash:
             text = f"unconfirmed: nothing ties {path.name} to a record of this run"
             return ReleasedModel([(_TITLE, text)], [], model)
@@ -57,7 +63,7 @@ def describe_released_model(state_directory: Path, nodes: Sequence[NodeEvidence]
         ("Job", f"{model.job.name} ({model.job.mode} mode)"),
         ("Label", model.job.data.label),
         ("Input columns", ", ".join([*model.job.data.numeric, *model.job.data.categorical])),
-        (_TITLE, f"{step}, digest {compute_model_digest(model.tensors)}"),
+        (_TITLE, f"{step}, digest {digest}"),
     ]
     return ReleasedModel(rows, [], model)
 

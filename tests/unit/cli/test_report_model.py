@@ -54,7 +54,6 @@ def test_model_without_a_release_file_is_unconfirmed(tmp_path):
 
 
 @pytest.mark.cluster
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only `audit` uses the verification")
 def test_verification_run_confirms_a_model_without_a_release_file(tmp_path):
     workspace = extract_run("6bd944d/server_only_finished", tmp_path)
     run_cli("verify", *workspace.get_arguments(), "--distributed").check_returncode()
