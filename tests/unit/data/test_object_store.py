@@ -242,7 +242,7 @@ def test_policy_may_allow_only_the_prefix(bucket, tmp_path, caplog, may_list_buc
         assert ("cannot see whether" in caplog.text) != may_list_bucket
         check_failure(f"{bucket}/2027/other", tmp_path, "access is denied")
         if may_list_bucket:
-            put_object(client, f"{bucket}/2027/rows.toml", b"")
+            put_object(client, f"{bucket}/2027/rows.toml", b"date_formats = {}")
             check_failure(f"{bucket}/2027/rows", tmp_path, "access is denied")
 
 
