@@ -180,3 +180,9 @@ def test_graph_marks_exactly_the_numbers_that_predict_refuses(tmp_path, column_i
             outcomes.add("scored")
     assert outcomes == {"refused", "scored"}
     assert session.run(["scores"], {"numeric": np.zeros((0, 3))})[0].shape == (0, 1)
+
+
+def test_padded_value_of_only_invisible_characters_is_marked():
+    compute_indexes, encoder = create_graph('values = ["pos", "\u200b"]')
+    assert find_index(encoder, "\u200b  ") == 1
+    assert compute_indexes(["\u200b  ", "\u200b", "", " pos "]) == [None, 1, 2, 0]

@@ -5,6 +5,7 @@ from collections.abc import Collection
 
 from onnx import helper
 
+from duotrain.config.category_folding import fold_text
 from duotrain.config.category_values import DIGIT_BY_BOOLEAN_CATEGORY, VALUE_TEXT
 from duotrain.config.job import CategoricalSpec
 from duotrain.data.categories import (
@@ -88,6 +89,12 @@ def _add_encoding(
         is_absent = add_node("Equal", found_indexes, builder.add_constant(other_index))
         indexes = add_node("Where", is_absent, indexes, found_indexes)
         is_invalid = add_node("Or", add_node("And", is_absent, is_invalid), is_key_invalid)
+    if any(not fold_text(value) for value in encoder.exact_indexes):
+        # `predict` strips such a value's padding, which the folded text does not show.
+        is_empty = add_node("Equal", folded_texts, builder.add_constant(""))
+        has_text = add_node("Not", add_node("Equal", raw_texts, builder.add_constant("")))
+        is_padded = add_node("And", add_node("And", is_empty, has_text), is_absent)
+        is_invalid = add_node("Or", is_invalid, is_padded)
     is_ambiguous = add_node("Equal", indexes, builder.add_constant(AMBIGUOUS_INDEX))
     return indexes, add_node("Or", is_invalid, is_ambiguous)
 
