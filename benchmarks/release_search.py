@@ -60,6 +60,10 @@ def draw_settings(generator: np.random.Generator, data: dict) -> dict:
         optimizer = {"type": "adamw", "lr": draw(1e-3, 2e-2), "weight_decay": choose(0.0, 0.1)}
     steps = int(choose(1000, draw(1000, 12_000)))
     training = {"batch_size": int(draw(32, 4096)), "steps": steps, "optimizer": optimizer}
+    if generator.random() < 0.25:  # One positive row can then dominate a unit.
+        optimizer["lr"] = draw(0.02, 10)
+        optimizer["weight_decay"] = choose(0.0, draw(1e-5, 4e-3) / optimizer["lr"])
+        training["batch_size"] = int(draw(16, 128))
     training["schedule"] = {
         "type": choose("constant", "constant", "linear", "cosine"),
         "warmup_steps": choose(0, 0, 100, steps),

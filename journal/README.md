@@ -75,6 +75,8 @@ time, and [docs/](../docs) describes the product. [bugs/](bugs) has one entry pe
 - [Releasing the best validation, and each bank's own metrics](best-weights.md)
 - [When the model is released](release-policy.md)
 - [The minimum steps and rows of a private release](release-minimums.md)
+- [One bound on what a private release shows](release-bound.md)
+- [A step's weights are decided once](repeated-weights.md)
 - [Releases without consent files](release-step.md)
 - [The run table records a lost release](lost-release.md)
 - [Continuing a run](continued-runs.md)

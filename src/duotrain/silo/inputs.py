@@ -12,6 +12,7 @@ from duotrain.silo.state_files.table_digest import TableDigestFile, compute_tabl
 from duotrain.system.concurrency import (
     run_in_daemon_thread,
 )
+from duotrain.training.continued_runs.continuation import list_roster_warnings
 from duotrain.training.silo_rows.silo_data import DataSummary, SiloData
 
 
@@ -36,6 +37,8 @@ class SiloInputs:
         """Prepare the features from the statistics of the setup, which follower has applied."""
         statistics = follower.state.statistics
         warnings = list_holdout_warnings(follower.state.split, self._options.identity.name)
+        names = [silo.name for silo in self._options.consortium.silos]
+        warnings += list_roster_warnings(self._options.job, follower.state.origin, names)
         await self._profile_log.publish_comparison(
             statistics, follower.setup_sum, follower.heads.setup_hash, warnings
         )

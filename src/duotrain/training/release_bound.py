@@ -19,7 +19,7 @@ MIN_STEP_COUNT = 1_000
 MIN_ROW_COUNT = 100_000
 MAX_STEP_SHARE_FACTOR = 4
 """One step has at most this factor divided by MIN_STEP_COUNT of all steps' influence."""
-MIN_CLASS_ROW_COUNT = 500
+MIN_CLASS_ROW_COUNT = 250
 """Of each class, among the other banks' rows. A larger model or further passes need more."""
 
 _ROWS_PER_INPUT = 4
@@ -106,7 +106,7 @@ def _compute_bound(job: Job, step: int, training_row_count: int | None) -> Model
     table_size = max(1, step * batch_size if training_row_count is None else training_row_count)
     # A model memorizes more with each pass, but not more rows than it has parameters.
     pass_count = max(1, step * batch_size / table_size)
-    memorized_count = min(_count_parameters(job), 3 * MIN_CLASS_ROW_COUNT * pass_count**0.2)
+    memorized_count = min(_count_parameters(job), 6 * MIN_CLASS_ROW_COUNT * pass_count**0.2)
     # Few rows span a subspace of the inputs, which the first layer's change shows.
     spanning_count = _ROWS_PER_INPUT * job.get_cut_width() * bool(MIN_CLASS_ROW_COUNT)
     effective_row_count = _count_distinct_rows(job, math.ceil(step_count), table_size)

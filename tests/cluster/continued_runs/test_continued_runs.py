@@ -111,6 +111,8 @@ def test_run_without_a_bank_of_a_private_run_does_not_show_its_gradients(tmp_pat
     second = create_next_workspace(first, job, first.run_directory)
     second.run_cluster()
     assert api.verify_run(*get_paths(second)).is_equal
+    profile = json.loads((second.run_directory / "bank-000/profile.json").read_text())
+    assert any("momentum starts at 0" in warning for warning in profile["warnings"])
     third = create_next_workspace(first, job, first.run_directory, {"training": {"step_offset": 0}})
     api.train_reference(third.job_path, third.data_directory, tmp_path / "central")
     continued, restarted = (

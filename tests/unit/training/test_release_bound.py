@@ -112,16 +112,16 @@ def test_class_weight_0_needs_consent_also_in_a_stored_run(alpha):
     ("positive_counts", "expected_factor"),
     [
         ([11, 11], 0),
-        ([20_000, 499], 0),
-        ([20_000, 500], 1),
-        ([20_000, 250, 250], 1),
-        ([499, 499], 0),
-        ([50] * 10, 0),
-        ([50] * 13, 1),
-        ([2000, 2000], 4),
+        ([20_000, 249], 0),
+        ([20_000, 250], 1),
+        ([20_000, 125, 125], 1),
+        ([249, 249], 0),
+        ([25] * 10, 0),
+        ([25] * 13, 1),
+        ([1000, 1000], 4),
         ([20_000, 20_000], 32),
-        ([499], 0),
-        ([500], 1),
+        ([249], 0),
+        ([250], 1),
     ],
 )
 def test_every_bank_needs_the_minimum_among_the_others(positive_counts, expected_factor):
@@ -130,8 +130,8 @@ def test_every_bank_needs_the_minimum_among_the_others(positive_counts, expected
 
 def test_no_passing_split_leaves_a_bank_fewer_rows_than_the_minimum():
     job, generator = create_job(), np.random.default_rng(0)
-    splits = [generator.geometric(0.005, generator.integers(2, 8)) for _ in range(200)]
-    ratios = np.array([(counts.sum() - counts.max()) / 500 for counts in splits])
+    splits = [generator.geometric(0.01, generator.integers(2, 8)) for _ in range(200)]
+    ratios = np.array([(counts.sum() - counts.max()) / 250 for counts in splits])
     factors = np.array([compare_counts(job, counts).factor for counts in splits])
     assert (factors <= ratios).all()
     assert factors[ratios >= 1.25].all()
@@ -139,8 +139,8 @@ def test_no_passing_split_leaves_a_bank_fewer_rows_than_the_minimum():
 
 def test_negative_class_and_each_side_of_a_target_mean_count_too():
     job = create_job()
-    assert not compare_summaries(job, [summarize_counts(job, 30_000, 499)] * 2).factor
-    labels = np.repeat([7.0, 5.0], 600)
+    assert not compare_summaries(job, [summarize_counts(job, 30_000, 249)] * 2).factor
+    labels = np.repeat([7.0, 5.0], 300)
     for target_mean, expected_factor in (6.0, 1), (0.0, 0):
         job = create_job(loss={"type": "mse", "target_mean": target_mean})
         assert compare_summaries(job, [summarize_rows(job, labels)] * 2).factor == expected_factor
@@ -152,12 +152,12 @@ def test_negative_class_and_each_side_of_a_target_mean_count_too():
         ([1.0], [1.0], 2),
         ([1.0, 0.0], [1.0, 0.0], 1),
         ([1.0], [0.5], 1),
-        ([1.0] * 999 + [16.0], [1.0], 0),
+        ([1.0] * 499 + [16.0], [1.0], 0),
         ([1.0], [1e-9], 0),
     ],
 )
 def test_row_counts_by_its_weight_relative_to_the_largest(weights, other_weights, expected_factor):
-    job, labels = create_job(data={"weight": "w"}), np.repeat([1, 0], [1000, 30_000])
+    job, labels = create_job(data={"weight": "w"}), np.repeat([1, 0], [500, 30_000])
     summaries = [
         summarize_rows(job, labels, np.resize(item, len(labels)))
         for item in (weights, other_weights)
@@ -168,15 +168,15 @@ def test_row_counts_by_its_weight_relative_to_the_largest(weights, other_weights
 def test_early_release_needs_the_rows_in_its_own_steps():
     job = create_job(steps=8000)
     terms = RunTerms(job, RunTable(), 800_000)
-    comparison = compare_counts(job, [1100, 1100], 800_000)
+    comparison = compare_counts(job, [550, 550], 800_000)
     for step in 0, 4000, 8000:
         check_setup_minimums(terms, step, None, comparison)
-    with pytest.raises(RunHalted, match=r"3,000 step.*about 1,334 training rows of each class"):
+    with pytest.raises(RunHalted, match=r"3,000 step.*about 667 training rows of each class"):
         check_setup_minimums(terms, 3000, None, comparison)
 
 
 def test_held_out_rows_count_only_for_the_histogram():
-    job, labels = create_job(), np.repeat([1, 0], [500, 30_000])
+    job, labels = create_job(), np.repeat([1, 0], [250, 30_000])
     summary = summarize_rows(job, labels, is_held_out=labels > 0)
     assert compare_summaries(job, [summary] * 2) == (0, True)
     summary = summarize_rows(job, labels)
@@ -185,7 +185,7 @@ def test_held_out_rows_count_only_for_the_histogram():
 
 
 def test_wider_inputs_and_further_passes_raise_the_minimum():
-    assert count_job_minimum(create_job(), ROW_COUNT) == 500
+    assert count_job_minimum(create_job(), ROW_COUNT) == 250
     assert count_job_minimum(create_job(width=1000), ROW_COUNT) == 4000
     minimums = [
         count_job_minimum(create_job(64, [128], steps=steps), ROW_COUNT) for steps in (1000, 32_000)

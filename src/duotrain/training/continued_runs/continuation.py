@@ -123,6 +123,18 @@ def find_roster_refusal(job: Job, seal: Seal, silo_names: Collection[str]) -> st
     return str(_create_refusal(cause, "keep every bank of the earlier private run"))
 
 
+def list_roster_warnings(
+    job: Job, origin: StateOrigin | None, silo_names: Collection[str]
+) -> list[str]:
+    """Return what a continued run that `find_roster_refusal` accepts has lost."""
+    missing_names = origin.seal.list_missing_names(silo_names) if origin else []
+    optimizer = job.training.optimizer
+    if not (missing_names and isinstance(optimizer, SgdSpec) and optimizer.momentum):
+        return []
+    names = ", ".join(missing_names[:5])
+    return [f"the momentum starts at 0, because it sums gradients of {names}, which has left"]
+
+
 def read_storage_keys(job: Job) -> dict[str, bytes]:
     """Return the keys of the servers that sealed the job's state, by server name.
 
