@@ -50,7 +50,8 @@ at 90%. A smaller overlap stays a warning, because recurring payments have equal
 | Parquet, 100 MB | 4.8, 4.5, 4.5 | 5.5, 5.4, 5.4 | 3.8, 3.1, 4.1 | 3.9, 4.5, 5.3 |
 | CSV, 326 MB | 7.4, 7.9, 9.1 | 7.6, 7.7, 8.9 | 6.8, 7.3, 6.9 | 6.1, 7.8, 6.0 |
 
-A profile of the Parquet scan gives the census and the other new checks 3%, so it does not explain that row's 20%.
+The Parquet scan's 20% did not repeat in one process on one core: 4.3, 3.8, 3.7 and 4.0 s before, and 3.8, 3.9, 4.0 and 4.3 s now. A profile gives the new checks 3%.
+No idle machine was measured.
 
 ## What was not fixed
 
