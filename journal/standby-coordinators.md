@@ -1,7 +1,7 @@
 # Standby coordinators
 
 The sections before [What the port changed](#what-the-port-changed) describe the unreleased commit 05ad4cc, and their paths refer to it.
-The port replaced its design.
+The port replaced its design, and [later rules](election-rules.md) cover banks that lose their disks.
 
 ## The problem
 

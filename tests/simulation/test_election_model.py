@@ -1,6 +1,7 @@
 """Every schedule of election_model.py, under today's rules, those of 0c1e8b0, and mutants."""
 
 import pytest
+from msgspec.structs import replace
 
 from duotrain.coordinator.standby.terms import TermMachine, outranks_replica
 from duotrain.silo.vote_rules import VoteMachine
@@ -13,7 +14,7 @@ BOUNDS = {
     "partitions": Bounds(commit_count=2, properties=ALL_PROPERTIES),
     "three banks": ONE_SERVER._replace(bank_count=3, properties=ALL_PROPERTIES),
     "restarts": ONE_SERVER._replace(link_count=2, restart_count=1, properties=ALL_PROPERTIES),
-    "restored banks": Bounds(bank_disk_count=1, bank_disks=("old",)),
+    "restored banks": Bounds(bank_disk_count=2, bank_disks=("old",)),
     "emptied banks": Bounds(bank_disk_count=1, bank_disks=("empty",)),
     "emptied banks in a new run": Bounds(is_new_run=True, bank_disk_count=1),
     "emptied banks and a link in a new run": Bounds(
@@ -72,6 +73,14 @@ class ReleasedTermMachine(TermMachine):
     def accepts_clients(self):
         return self.is_active
 
+    def create_role(self, chain, may_ask_for_votes):
+        """A record count without a link stands for the field is_alone."""
+        role = super().create_role(chain, may_ask_for_votes)
+        is_alone = self.is_alone
+        return (
+            replace(role, record_count=chain.record_count, link_term_number=0) if is_alone else role
+        )
+
     def lose_link(self):
         self.is_linked = False
 
@@ -94,7 +103,9 @@ class ReleasedVoteMachine(VoteMachine):
 
     def observe_roles(self, server_index, roles, seen):
         counts = [role.record_count for role in roles if role.record_count is not None]
-        is_valid = len(counts) == 2 or any(role.is_alone for role in roles)
+        is_valid = len(counts) == 2 or any(
+            r.record_count is not None and not r.link_term_number for r in roles
+        )
         record_counts = list(self._record_counts)
         record_counts[server_index] = max(counts, default=None) if is_valid else None
         self._record_counts = tuple(record_counts)
@@ -156,7 +167,7 @@ MUTANTS = {
         "lost plan",
     ),
     "one coordinator's report of a link counts": (
-        Edit(f"{_VOTES}.observe_roles", "len(roles) == 2 and ", ""),
+        Edit(f"{_VOTES}.observe_roles", "len(linked_roles) == 2 and ", ""),
         "restored banks",
         "fork",
     ),

@@ -7,7 +7,8 @@ import functools
 
 import pytest
 
-from duotrain.coordinator.standby.failover import DIVERGENCE_DETAIL, STALE_DETAIL
+from duotrain.coordinator.standby.failover import STALE_DETAIL
+from duotrain.coordinator.standby.replica_connector import DIVERGENCE_DETAIL
 from simulation.disk_image import DiskImage
 from simulation.scenario import SERVER_NAMES
 from simulation.standby_runs import start_run

@@ -1,6 +1,7 @@
 """The copy between a server's two coordinators: its end, its repairs and its bounds."""
 
 import asyncio
+import traceback
 from unittest import mock
 
 import pytest
@@ -8,8 +9,11 @@ from msgspec.structs import replace
 
 from duotrain.commit.record import encode_record, hash_encoded_record
 from duotrain.commit.replication.copier import ChainWriter
+from duotrain.coordinator.final_plan import FINAL_PLAN_FILE_NAME
 from duotrain.coordinator.standby.log_sender import LogSender
 from duotrain.runtime.failed_checks import FAILED_CHECK_FILE_NAME
+from duotrain.runtime.run_state_file import RunStateFile
+from simulation.deferral_schedules import hold_commits
 from simulation.disk_image import CORRUPT_CONTENT, DiskImage
 from simulation.scenario import SERVER_NAMES
 from simulation.standby_runs import start_run
@@ -157,6 +161,41 @@ def test_failed_check_at_the_lower_ranked_coordinator_ends_the_run():
             run.restart_node(name)
         run.wait_until(lambda: errors.keys() >= set(SERVER_NAMES))
         assert all("clear-failure" in errors[name] for name in SERVER_NAMES)
+
+
+def test_standby_with_slow_fsyncs_is_admitted():
+    """Each call on a thread takes 0.9 s. A term or a vote that the event loop stored would too."""
+    store_value, caller_names = RunStateFile.store_value, []
+
+    def record_caller(file, value):
+        caller_names.append([frame.name for frame in traceback.extract_stack()])
+        store_value(file, value)
+
+    with start_run() as run, mock.patch.object(RunStateFile, "store_value", record_caller):
+        begin_training(run)
+        run.restart_node("helper.1")
+        run.nodes["helper.1"].process._draw_thread_delay = lambda: 0.9
+        run.run_for(0.01)
+        run.wait_until(lambda: run.get_status("helper.1").state == "standby", 40)
+        assert caller_names
+        assert all("_execute_call" in names for names in caller_names)
+
+
+@each_server
+def test_final_plan_that_only_the_lower_ranked_coordinator_has_counts(name):
+    with start_run(straggler_policy="defer") as run:
+        begin_training(run)
+        with hold_commits():
+            run.run_for(1)
+            for node in run.nodes.values():
+                run.lose_node(node.name, "kill")
+        plan = run.nodes[f"{name}.1"].image.read_file(FINAL_PLAN_FILE_NAME)
+        run.nodes[name].image.write_file(FINAL_PLAN_FILE_NAME, CORRUPT_CONTENT)
+        for coordinator_name in name, f"{name}.1":
+            run.restart_node(coordinator_name)
+        run.wait_until(lambda: run.get_active_names() == [name])
+        assert plan
+        assert run.nodes[name].get_image().read_file(FINAL_PLAN_FILE_NAME) == plan
 
 
 def test_second_copy_of_a_standby_is_refused():

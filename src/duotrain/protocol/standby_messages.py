@@ -8,6 +8,7 @@ from typing import Annotated
 
 import msgspec
 
+from duotrain.commit.replication.messages import PrintableText, escape_reason
 from duotrain.protocol.messages import (
     BaseMessage,
     FailedCheck,
@@ -36,8 +37,8 @@ class CoordinatorRole(BaseMessage, frozen=True):
         is_elected: The banks have elected it in that term.
         candidate_record_count: The length of its chain while it asks for votes, or else None.
         is_taking_over: It was elected after losing the other coordinator, and no step has followed.
-        record_count: The length of its chain while it is alone or linked, or else None.
-        is_alone: Its server's other coordinator cannot become active.
+        record_count: The length of its chain while it is linked, or else None.
+        link_term_number: The term that it shares with the other while they are linked, or else 0.
         setup_hash: That of its chain's first record, or empty.
     """
 
@@ -48,7 +49,7 @@ class CoordinatorRole(BaseMessage, frozen=True):
     candidate_record_count: Index | None = None
     is_taking_over: bool = False
     record_count: Index | None = None
-    is_alone: bool = False
+    link_term_number: Index = 0
     setup_hash: bytes = b""
 
     def get_rank(self) -> tuple[float, bool]:
@@ -168,8 +169,11 @@ class StandbyAdmitted(BaseMessage, frozen=True):
 class ReplicaFinish(BaseMessage, frozen=True):
     """Active to standby: exit, with an error if reason is set. Without one, it has every record."""
 
-    reason: str | None
-    outcome: RunOutcome
+    reason: PrintableText | None
+    outcome: RunOutcome = RunOutcome()
+
+    def __post_init__(self) -> None:
+        escape_reason(self)
 
 
 StandbyMessage = (

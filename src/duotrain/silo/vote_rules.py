@@ -1,9 +1,10 @@
 """Decides a bank's votes, without I/O. coordinator/standby/terms.py has the coordinators' half.
 
 A bank cannot tell a restart from a restore, which loses its head and its votes. So each process
-*catches up* before it votes: it must hear, from either server, both coordinators while they are
-linked or one that is alone. No election that the process has missed can have replaced those. A
-record that the bank receives proves nothing, because a replaced coordinator has records too.
+*catches up* before it votes: it must hear both coordinators of either server while they are linked.
+That server then has every record, and no election that the process has missed. A record that the
+bank receives proves nothing, because a replaced coordinator has records too. Nor does an elected
+coordinator, because banks that had lost their votes may have elected it.
 """
 
 from collections.abc import Collection
@@ -38,20 +39,16 @@ class VoteMachine:
     def observe_roles(
         self, server_index: int, roles: Collection[CoordinatorRole], seen: SeenChain
     ) -> None:
-        """Call after each new role.
-
-        A paused coordinator can have been replaced while its link still seems open, so both must
-        report it. An elected one without records may be starting the run for a second time.
-        """
+        """Call after each new role. A paused coordinator can have been replaced while its link
+        still seems open, so both must report it."""
         self._has_sole_coordinator |= any(role.term_number is None for role in roles)
-        roles = [r for r in roles if r.record_count is not None and self.is_own_run(r, seen)]
-        is_linked = len(roles) == 2 and len({role.term_number for role in roles}) == 1
-        for role in roles:
-            if role.is_active and (is_linked or (role.is_alone and role.record_count)):
-                # The helper confirms a record first, so the other server can have one less.
-                counts = [(role.record_count or 0) - (index != server_index) for index in range(2)]
-                self._min_record_counts = tuple(map(max, counts, self._min_record_counts or (0, 0)))
-                self._setup_hash = self._setup_hash or role.setup_hash
+        linked_roles = [r for r in roles if r.link_term_number and self.is_own_run(r, seen)]
+        if len(linked_roles) == 2 and len({role.link_term_number for role in linked_roles}) == 1:
+            role = max(linked_roles, key=lambda role: role.is_active)
+            # The helper confirms a record first, so the other server can have one less.
+            counts = [(role.record_count or 0) - (index != server_index) for index in range(2)]
+            self._min_record_counts = tuple(map(max, counts, self._min_record_counts or (0, 0)))
+            self._setup_hash = self._setup_hash or role.setup_hash
 
     def choose_vote(
         self, server_index: int, vote: Vote, roles: Collection[CoordinatorRole], seen: SeenChain

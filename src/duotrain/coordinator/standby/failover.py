@@ -6,7 +6,6 @@ To every other party, a takeover is a restart of the server's coordinator at ano
 
 import asyncio
 import functools
-import secrets
 from collections.abc import Callable
 from typing import Protocol
 
@@ -19,21 +18,17 @@ from duotrain.coordinator.final_plan import FinalPlanStore
 from duotrain.coordinator.metrics_store import MetricsStore
 from duotrain.coordinator.standby.log_follower import LogFollower
 from duotrain.coordinator.standby.log_sender import LogSender
+from duotrain.coordinator.standby.replica_connector import DIVERGENCE_DETAIL, ReplicaConnector
 from duotrain.coordinator.standby.replica_link import ReplicaLink
 from duotrain.coordinator.standby.role_server import RoleServer, listen_as_coordinator
 from duotrain.coordinator.standby.takeover_timer import (
-    MAX_SILENT_POLL_COUNT,
     POLL_SECONDS,
-    RETRY_SECONDS,
-    STANDBY_DELAY_SECONDS,
     TakeoverTimer,
 )
 from duotrain.coordinator.standby.terms import (
     StoredTerm,
     TermMachine,
-    choose_link_action,
     create_link_term,
-    outranks_replica,
 )
 from duotrain.errors import DiskFullError, DuotrainError, HaltError, RangeError
 from duotrain.monitoring.monitor import Monitor
@@ -48,15 +43,8 @@ from duotrain.runtime.run_state_file import RunStateFile
 from duotrain.system.concurrency import Notifier, create_thread_pool, run_first
 
 TERM_FILE_NAME = "term.v1"
-RECONNECTION_DELAY_SECONDS = STANDBY_DELAY_SECONDS / 3
-"""Two coordinators that can reconnect do so before the standby asks for votes."""
 VOTE_DETAIL = "cannot reach this server's other coordinator, and awaits the banks' votes"
 STALE_DETAIL = "cannot reach this server's other coordinator, which may have newer records"
-DIVERGENCE_DETAIL = (
-    "this server's two coordinators have different confirmed records, so their state directories "
-    "belong to different runs or to a fork; compare them with `duotrain audit`, and restart the "
-    "coordinator that has the wrong one with an empty state directory"
-)
 INCOMPLETE_COPY_REASON = (
     "The run has ended, but the active coordinator could not supply every record, so this state "
     "directory is incomplete; start all coordinators of both servers again to complete it."
@@ -122,11 +110,11 @@ class Failover:
         self._role: ActiveCoordinator | LogFollower = self._create_follower()
         self._clients: set[Connection] = set()
         self._link: ReplicaLink | None = None
-        self._next_connection: Connection | None = None
+        self._connector = ReplicaConnector(
+            self._server, options.replica_index, endpoint, self._reader, monitor
+        )
         self._has_new_votes = asyncio.Event()
         self._takeover_record_count = 0
-        self._hello = standby.ReplicaHello(secrets.token_bytes(16))
-        self._has_diverged = False
         if not ledger.record_count:
             set_standby_marker(options.state_directory, True)
         self._apply_terms()
@@ -145,25 +133,9 @@ class Failover:
             case standby.RoleHello():
                 await self._roles.serve_client(connection)
             case standby.ReplicaHello() if connection.peer_name == self._server.name:
-                await self._accept_replica(connection)
+                await self._connector.accept_replica(connection)
             case _:
                 await self._serve_client(connection)
-
-    async def _accept_replica(self, connection: Connection) -> None:
-        """The link of a restarted replica 1 may be half-open, and then times out."""
-        link = self._link
-        if link is not None and link.connection.hello != connection.hello:
-            timeout = asyncio.sleep(POLL_SECONDS * MAX_SILENT_POLL_COUNT)
-            await run_first(link.connection.wait_closed(), timeout)
-            if not link.connection.is_closed:
-                name = self._server.name
-                connection.refuse(f"replica 1 of {name} is already connected; stop the second copy")
-                return
-        for previous in self._next_connection, None if link is None else link.connection:
-            if previous is not None:
-                previous.close()
-        self._next_connection = connection
-        self._changes.notify()
 
     async def _serve_client(self, connection: Connection) -> None:
         """A client waits here if its consortium file lacks the standby, or if its role is old."""
@@ -268,7 +240,8 @@ class Failover:
         if not (isinstance(follower, LogFollower) and self._timer.may_ask_for_votes()):
             return False
         is_start = not self._takeover_record_count
-        return follower.has_final_record or (is_start and follower.has_release)
+        has_end = follower.has_final_record or (is_start and follower.has_release)
+        return has_end and not self._connector.has_diverged
 
     async def _change_term(self, term: StoredTerm, is_linked: bool) -> None:
         """Call with `_term_lock`, and never cancel it while the process continues."""
@@ -321,7 +294,7 @@ class Failover:
         if self._link is None and not terms.is_active:
             is_stale = not terms.needs_votes or terms.is_term_obsolete()
             detail = STALE_DETAIL if is_stale else VOTE_DETAIL
-            detail = DIVERGENCE_DETAIL if self._has_diverged else detail
+            detail = DIVERGENCE_DETAIL if self._connector.has_diverged else detail
             self._monitor.set_state("connecting", [self._server.name], detail)
         elif may_ask and terms.needs_votes and terms.end_hash is None:
             self._monitor.record_cause(self._server.name, VOTE_DETAIL)
@@ -330,7 +303,10 @@ class Failover:
     async def _run_links(self) -> None:
         """Return once the other coordinator has finished the run."""
         while True:
-            connection = await self._get_replica_connection()
+            connection = await self._connector.get_connection()
+            if not self._is_healthy():
+                connection.close()
+                continue
             self._link = link = ReplicaLink(connection)
             try:
                 await self._serve_link(link)
@@ -361,22 +337,6 @@ class Failover:
             detail = f"lost replica {1 - self._options.replica_index} in term {terms.term.number}"
             self._monitor.record_event("recovery", action="lose_replica", detail=detail)
 
-    async def _get_replica_connection(self) -> Connection:
-        while True:
-            if self._options.replica_index:
-                await asyncio.sleep(
-                    RETRY_SECONDS if self._has_diverged else RECONNECTION_DELAY_SECONDS
-                )
-                address, hello = self._server.address, self._hello
-                connection = await self._endpoint.connect(address, self._server.name, hello)
-            else:
-                while self._next_connection is None:
-                    await self._changes.wait_for_change()
-                connection, self._next_connection = self._next_connection, None
-            if self._is_healthy():
-                return connection
-            connection.close()
-
     async def _serve_link(self, link: ReplicaLink) -> None:
         async with self._term_lock:
             other = await self._begin_link(link)
@@ -392,23 +352,9 @@ class Failover:
 
     async def _begin_link(self, link: ReplicaLink) -> standby.ReplicaState | None:
         """Enter a common term and return the other's state, unless the chains have diverged."""
-        replica_index = self._options.replica_index
-        link.connection.send(own := self._terms.create_state(self._get_position()))
-        other: standby.ReplicaState = await link.wait_while_open(
-            link.receive_message(standby.ReplicaState)
-        )
-        if outranks_replica(own, other, replica_index):
-            comparison = standby.ChainComparison(await self._has_prefix(own.chain, other.chain))
-            link.connection.send(comparison)
-        else:
-            comparison = await link.wait_while_open(link.receive_message(standby.ChainComparison))
-        action = choose_link_action(own, other, replica_index, comparison.is_prefix)
-        if action == "exit":
-            raise HaltError(f"The other coordinator is active, and {DIVERGENCE_DETAIL}.")
-        if action == "refuse" and not self._has_diverged:
-            self._monitor.record_event("warning", reason=DIVERGENCE_DETAIL)
-        self._has_diverged = action == "refuse"
-        if self._has_diverged:
+        own = self._terms.create_state(self._get_position())
+        other, action = await self._connector.compare_replicas(link, own)
+        if action == "refuse":
             return None
         term = create_link_term(own, other, is_leader=action == "lead")
         if action == "lead":
@@ -426,21 +372,14 @@ class Failover:
         link.connection.send(standby.FollowRequest(self._ledger.head_hash, outcome, plan))
         return other
 
-    async def _has_prefix(self, own: standby.ChainPosition, other: standby.ChainPosition) -> bool:
-        if own.setup_hash and other.setup_hash not in (b"", own.setup_hash):
-            return False
-        return await self._reader.has_prefix(other.record_count, other.head_hash)
-
     async def _adopt_follower(self, link: ReplicaLink, other: standby.ReplicaState) -> None:
         """A failed check, an end or a final plan counts at whichever coordinator has it."""
-        request = await link.wait_while_open(link.receive_message(standby.FollowRequest))
+        request = await link.receive_message(standby.FollowRequest)
         if request.head_hash != other.chain.head_hash:
             raise SessionError("The other coordinator has confirmed a record since its state.")
         self._role.adopt_outcome(request.outcome)
-        plan, own_plan = request.final_plan, self._final_plan.stored_plan
-        is_newer = plan is not None and (own_plan is None or own_plan.step < plan.step)
-        if plan is not None and is_newer and isinstance(self._role, LogFollower):
-            await self._role.store_plan(plan)
+        if isinstance(self._role, LogFollower) and request.head_hash == self._ledger.head_hash:
+            await self._role.adopt_plan(request.final_plan)
 
     async def _join_term(self) -> None:
         self._terms.join_term()

@@ -78,7 +78,7 @@ class LogFollower:
         """As at the active coordinator, the helper stores only a final end."""
         if outcome.failed_check is not None:
             self._failed_checks.record_failure(*outcome.failed_check)
-        if (run_end := outcome.run_end) is not None:
+        if (run_end := outcome.run_end) and run_end.record_hash == self._ledger.head_hash:
             self._run_end = run_end
             if run_end.is_final or self._is_orchestrator:
                 self._end_file.store(run_end)
@@ -86,6 +86,13 @@ class LogFollower:
     async def store_plan(self, plan: FinalPlan) -> None:
         if not await self._final_plan.store_plan(plan):
             raise DiskFullError(f"The disk has no space for {FINAL_PLAN_FILE_NAME}.")
+
+    async def adopt_plan(self, plan: FinalPlan | None) -> None:
+        """Store the other coordinator's plan of the open step, unless this one has its own."""
+        head, own_plan = self._ledger.head, self._final_plan.stored_plan
+        is_open = plan is not None and head is not None and plan.step == head.step + 1
+        if plan is not None and is_open and (own_plan is None or own_plan.step != plan.step):
+            await self.store_plan(plan)
 
     async def follow_log(
         self, link: ReplicaLink, on_admission: Callable[[], Awaitable[None]]

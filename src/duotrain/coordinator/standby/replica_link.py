@@ -51,12 +51,13 @@ class ReplicaLink:
         return self._silent_poll_count
 
     async def receive_message(self, expected_type: type[Message]) -> Message:
-        message, _ = await self.inbox.get()
+        """Raise SessionError if the connection closes before it arrives."""
+        message, _ = await self._wait_while_open(self.inbox.get())
         if not isinstance(message, expected_type):
             raise create_unexpected_message_error(message)
         return message
 
-    async def wait_while_open(self, awaitable: Any) -> Any:
+    async def _wait_while_open(self, awaitable: Any) -> Any:
         """Return the result of `awaitable`. Raise SessionError if the connection closes before."""
 
         async def raise_when_closed() -> None:
@@ -100,7 +101,7 @@ class ReplicaLink:
     ) -> tuple[Message, Words]:
         self._replies.append(reply := asyncio.get_running_loop().create_future())
         self.connection.send(request)
-        message, payload = await self.wait_while_open(reply)
+        message, payload = await self._wait_while_open(reply)
         if not isinstance(message, expected_type):
             raise create_unexpected_message_error(message)
         return message, payload

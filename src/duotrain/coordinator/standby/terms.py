@@ -113,8 +113,8 @@ class TermMachine:
             self.accepts_clients,
             self.is_elected,
             chain.record_count + chain.has_pending_record if is_asking else None,
-            record_count=chain.record_count if self.is_alone or self.is_linked else None,
-            is_alone=self.is_alone,
+            record_count=chain.record_count if self.is_linked else None,
+            link_term_number=self.term.number if self.is_linked else 0,
             setup_hash=chain.setup_hash,
         )
 

@@ -1,0 +1,100 @@
+"""Makes the connections between a server's two coordinators, and compares their chains."""
+
+import asyncio
+import secrets
+
+from duotrain.commit.replication.copier import ChainReader
+from duotrain.config.consortium import Server
+from duotrain.coordinator.standby.replica_link import ReplicaLink
+from duotrain.coordinator.standby.takeover_timer import (
+    MAX_SILENT_POLL_COUNT,
+    POLL_SECONDS,
+    RETRY_SECONDS,
+    STANDBY_DELAY_SECONDS,
+)
+from duotrain.coordinator.standby.terms import LinkAction, choose_link_action, outranks_replica
+from duotrain.errors import HaltError
+from duotrain.monitoring.monitor import Monitor
+from duotrain.net.connection import Connection
+from duotrain.net.endpoint import Endpoint
+from duotrain.protocol.standby_messages import ChainComparison, ReplicaHello, ReplicaState
+from duotrain.system.concurrency import Notifier, run_first
+
+RECONNECTION_DELAY_SECONDS = STANDBY_DELAY_SECONDS / 3
+"""Two coordinators that can reconnect do so before the standby asks for votes."""
+DIVERGENCE_DETAIL = (
+    "this server's two coordinators have different confirmed records, so their state directories "
+    "belong to different runs or to a fork; compare them with `duotrain audit`, and restart the "
+    "coordinator that has the wrong one with an empty state directory"
+)
+
+
+class ReplicaConnector:
+    """Replica 1 dials replica 0."""
+
+    def __init__(
+        self,
+        server: Server,
+        replica_index: int,
+        endpoint: Endpoint,
+        reader: ChainReader,
+        monitor: Monitor,
+    ) -> None:
+        self.has_diverged = False
+        """The newest comparison found two chains that cannot be linked."""
+        self._server = server
+        self._replica_index = replica_index
+        self._endpoint = endpoint
+        self._reader = reader
+        self._monitor = monitor
+        self._hello = ReplicaHello(secrets.token_bytes(16))
+        self._changes = Notifier()
+        self._current: Connection | None = None
+        self._next: Connection | None = None
+
+    async def accept_replica(self, connection: Connection) -> None:
+        """The connection of a restarted replica 1 may be half-open, and then times out."""
+        current = self._current
+        if current is not None and current.hello != connection.hello:
+            timeout = asyncio.sleep(POLL_SECONDS * MAX_SILENT_POLL_COUNT)
+            await run_first(current.wait_closed(), timeout)
+            if not current.is_closed:
+                name = self._server.name
+                connection.refuse(f"replica 1 of {name} is already connected; stop the second copy")
+                return
+        for previous in filter(None, [self._next, current]):
+            previous.close()
+        self._next = connection
+        self._changes.notify()
+
+    async def get_connection(self) -> Connection:
+        if self._replica_index:
+            await asyncio.sleep(RETRY_SECONDS if self.has_diverged else RECONNECTION_DELAY_SECONDS)
+            return await self._endpoint.connect(
+                self._server.address, self._server.name, self._hello
+            )
+        while self._next is None:
+            await self._changes.wait_for_change()
+        self._current, self._next = self._next, None
+        return self._current
+
+    async def compare_replicas(
+        self, link: ReplicaLink, own: ReplicaState
+    ) -> tuple[ReplicaState, LinkAction]:
+        """Return the other's state and this coordinator's action. Raise HaltError for "exit"."""
+        link.connection.send(own)
+        other = await link.receive_message(ReplicaState)
+        if outranks_replica(own, other, self._replica_index):
+            chain, setup_hash = other.chain, own.chain.setup_hash
+            is_prefix = not setup_hash or chain.setup_hash in (b"", setup_hash)
+            is_prefix &= await self._reader.has_prefix(chain.record_count, chain.head_hash)
+            link.connection.send(ChainComparison(is_prefix))
+        else:
+            is_prefix = (await link.receive_message(ChainComparison)).is_prefix
+        action = choose_link_action(own, other, self._replica_index, is_prefix)
+        if action == "exit":
+            raise HaltError(f"The other coordinator is active, and {DIVERGENCE_DETAIL}.")
+        if action == "refuse" and not self.has_diverged:
+            self._monitor.record_event("warning", reason=DIVERGENCE_DETAIL)
+        self.has_diverged = action == "refuse"
+        return other, action
