@@ -23,3 +23,4 @@ the failure bound. Repeated indexes would equalize the update's arithmetic, but 
 **Cost.** About 15 ms per step of `large-table`, without processor time, also in a replay and in the reference.
 
 **Test.** `tests/unit/training/test_sparse_tables.py::test_reply_times_do_not_depend_on_the_number_of_categories`.
+`test_reply_times_hide_the_categories_after_the_processor_slows_down` shows what remains, and is expected to fail.

@@ -25,6 +25,8 @@ from duotrain.training.passes import ROW_KINDS
 from duotrain.training.schedule import Kind
 
 FAILED_CHECK_FILE_NAME = "failed-check.v1"
+_CLEARED_PREFIX = "cleared-check.v1."
+"""The name of an empty file, before the record index of the failure that was cleared last."""
 _MARKER_SUFFIX = re.compile(r"\.([0-9]+)\.((?:[0-9a-f]{2})*)-((?:[0-9a-f]{2})*)")
 """On a full disk, the name of an empty marker file has the record index and the RunId."""
 
@@ -142,9 +144,27 @@ class FailedCheckFile:
 
 
 def clear_failed_check(state_directory: Path) -> bool:
-    """Remove the stored failure, and return whether there was one."""
+    """Replace the stored failure with its record index, and return whether there was one."""
     if not (state_directory / LOCK_FILE_NAME).is_file():
         raise ConfigError(f"{state_directory} is not a node's state directory; check the path")
     with translate_os_errors(state_directory / FAILED_CHECK_FILE_NAME):
         DirectoryLock(state_directory).release()  # A running node would still have it in memory.
+        if content := _read_content(state_directory, "", RunId()):
+            for path in _find_cleared_indexes(state_directory):
+                path.unlink()
+            (state_directory / f"{_CLEARED_PREFIX}{content.failure.index}").touch(PRIVATE_MODE)
+            sync_path(state_directory)
     return _remove_failure_files(state_directory)
+
+
+def read_cleared_index(state_directory: Path) -> int:
+    """Return the record index of the failure that was cleared last, or 0."""
+    return max(_find_cleared_indexes(state_directory).values(), default=0)
+
+
+def _find_cleared_indexes(state_directory: Path) -> dict[Path, int]:
+    return {
+        path: int(suffix)
+        for path in state_directory.glob(f"{_CLEARED_PREFIX}*")
+        if (suffix := path.name.removeprefix(_CLEARED_PREFIX)).isdecimal()
+    }

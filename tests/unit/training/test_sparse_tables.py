@@ -153,9 +153,12 @@ def test_step_costs_do_not_grow_with_the_table(tmp_path):
     assert peaks[1] < 1.1 * peaks[0]
 
 
-def test_reply_times_do_not_depend_on_the_number_of_categories(tmp_path, monkeypatch):
-    """Processor time advances by the number of decoded, updated and encoded elements."""
-    clock = SimpleNamespace(seconds=0.0)
+def measure_reply_times(tmp_path, monkeypatch, slowdown_factor=1):
+    """Processor time advances by the number of decoded, updated and encoded elements.
+
+    slowdown_factor applies from step 2 on. Return the durations for three category counts.
+    """
+    clock = SimpleNamespace(seconds=0.0, factor=1)
 
     def advance_clock(seconds):
         clock.seconds += seconds
@@ -163,7 +166,7 @@ def test_reply_times_do_not_depend_on_the_number_of_categories(tmp_path, monkeyp
     def charge_elements(owner, name, count_elements):
         def call_function(*arguments):
             result = function(*arguments)
-            advance_clock(count_elements(arguments, result))
+            advance_clock(clock.factor * count_elements(arguments, result))
             return result
 
         function = getattr(owner, name)
@@ -183,6 +186,7 @@ def test_reply_times_do_not_depend_on_the_number_of_categories(tmp_path, monkeyp
     for category_count in 1, 7, 32:
         weights, times = (state := SiloState(model)).encode_weights(), [clock.seconds]
         for step in 1, 2:
+            clock.factor = 1 if step == 1 else slowdown_factor
             released = create_sum(model, weights, step, np.arange(32) % category_count)
             state.decode_sparse_values(released, step)
             times.append(clock.seconds)
@@ -193,8 +197,20 @@ def test_reply_times_do_not_depend_on_the_number_of_categories(tmp_path, monkeyp
             state.write_weights(weights)
             times.append(clock.seconds)
         durations.append([end - start for start, end in itertools.pairwise(times)])
+        clock.factor = 1
+    return durations
+
+
+def test_reply_times_do_not_depend_on_the_number_of_categories(tmp_path, monkeypatch):
+    durations = measure_reply_times(tmp_path, monkeypatch)
     assert durations[0] == durations[1] == durations[2]
     assert durations[0][-1] > 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the padding is calibrated once")
+def test_reply_times_hide_the_categories_after_the_processor_slows_down(tmp_path, monkeypatch):
+    durations = measure_reply_times(tmp_path, monkeypatch, slowdown_factor=2)
+    assert durations[0] == durations[1] == durations[2]
 
 
 @pytest.mark.parametrize(("batch_size", "width"), [(1, 1), (64, 1), (4096, 8)])

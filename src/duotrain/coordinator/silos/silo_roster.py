@@ -7,6 +7,7 @@ from duotrain.errors import HaltError
 from duotrain.protocol import messages
 from duotrain.protocol.attempts import get_chain_head
 from duotrain.protocol.release_policy import requires_consent
+from duotrain.runtime.failed_checks import read_cleared_index
 from duotrain.runtime.options import NodeOptions
 
 
@@ -38,6 +39,8 @@ class SiloRoster:
             return set()
         if record.rewind_count < self._ledger.run.rewind_count:
             return set()  # A silo approves the rewind by connecting with its table.
+        if record.index < read_cleared_index(self._options.state_directory):
+            return set()  # Only its hello shows that a silo has cleared the failed check too.
         parent = self._ledger.get_record(record.index - 1)
         while parent.kind not in ("setup", "step"):
             parent = self._ledger.get_record(parent.index - 1)

@@ -1,0 +1,50 @@
+"""After the servers have cleared a failed range check, a deferred bank can still hold it."""
+
+from unittest import mock
+
+import pytest
+
+from duotrain.commit.record import SERVER_NAMES
+from duotrain.monitoring.status_files import read_node_status
+from duotrain.protocol.messages import FailedCheck
+from duotrain.runtime.failed_checks import FailedCheckFile, clear_failed_check
+from support.cluster_harness import create_workspace
+from support.fault_injection.runner import start_run
+
+pytestmark = pytest.mark.cluster
+
+BANK_NAME = "bank-003"
+
+
+@pytest.mark.parametrize("server_name", SERVER_NAMES)
+def test_training_waits_for_a_deferred_bank_after_a_clearing(tmp_path, server_name):
+    """The other server has lost its trace of the failure."""
+    training = {"steps": 30, "batch_size": 128, "straggler_policy": "defer"}
+    job = {"training": training | {"min_contributing_silos": 2}}
+    with start_run(create_workspace(tmp_path, (400,) * 4, job)) as run:
+        run.advance_to(1)
+        run.stop_nodes(BANK_NAME)
+        run.advance_to(5)
+        run.stop_nodes(*run.nodes)
+        head = run.read_chain("helper").entries[-1].record
+        assert (head.kind, head.row_counts[3]) == ("step", 0)
+        for name in server_name, BANK_NAME:
+            file = FailedCheckFile(run.get_state_directory(name), mock.Mock(party_name=name))
+            file.record_failure(FailedCheck(head.index + 1, "injected failure"), BANK_NAME)
+        assert clear_failed_check(run.get_state_directory(server_name))
+        run.control.set_step_limit(None)
+        run.start_nodes(*(name for name in run.nodes if name != BANK_NAME))
+
+        def is_waiting_or_training():
+            status = read_node_status(run.get_state_directory("orchestrator"))
+            is_current = status and status.process_id == run.nodes["orchestrator"].process.pid
+            is_waiting = is_current and set(status.waiting_since) == {BANK_NAME}
+            return is_waiting or (is_current and (status.committed_step or 0) > head.step)
+
+        run.wait_until(is_waiting_or_training, "the wait for the bank, or a step")
+        run.start_nodes(BANK_NAME)
+        for node in run.nodes.values():
+            node.is_supervised = False
+        assert "injected failure" in run.wait_for_failure("orchestrator")
+        run.stop_nodes(*run.nodes)
+        assert run.read_chain("helper").entries[-1].record == head
