@@ -16,6 +16,7 @@ from duotrain.commit.record import (
 from duotrain.commit.silo_head import SiloHeadStore
 from duotrain.config.job_file import get_job_hash, parse_job
 from duotrain.config.run_table import DEFAULT_RUN_TABLE
+from duotrain.errors import DiskFullError
 from duotrain.protocol import messages
 from duotrain.protocol.sharing import draw_released_mask
 from duotrain.ring.prg import Seed
@@ -77,6 +78,8 @@ class FakeChain:
     def apply_records(self, follower, indexes):
         for index in indexes:
             follower.apply_release(*self.entries[index][1:])
+            with contextlib.suppress(DiskFullError):
+                follower.write_changes()
 
     def _create_payload(self, kind, step):
         if kind == "checkpoint":

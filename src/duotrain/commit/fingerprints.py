@@ -29,11 +29,11 @@ class SeedFingerprintLog:
     def __init__(self, state_directory: Path) -> None:
         self._executor = create_thread_pool(1, "fingerprints")
         self._is_sync_queued = False
+        self._unsynced_directories = [state_directory]
         path = state_directory / FINGERPRINT_FILE_NAME
         with translate_os_errors(path):
             create_directory(state_directory)
             self._descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o644)
-            sync_path(state_directory)
 
     def generate_seed(self) -> Seed:
         """Return a logged seed of fresh operating-system randomness."""
@@ -61,6 +61,8 @@ class SeedFingerprintLog:
         self._is_sync_queued = False
         with suppress(OSError):
             os.fsync(self._descriptor)
+            while self._unsynced_directories:
+                sync_path(self._unsynced_directories.pop())
 
 
 def read_fingerprints(path: Path) -> Words:

@@ -106,8 +106,8 @@ class SiloHeadStore:
     """Checks each record that a silo applies, and remembers the newest. Locks the directory.
 
     Every head survives a killed process. To keep fsync out of the training step, only heads of
-    other kinds than "step" are certain to survive a power loss. A missing or corrupt file means
-    no head, and on a full disk the head is kept in memory: the head is evidence, not state.
+    other kinds than "step" are certain to survive a power loss, after `write_changes`. A missing or
+    corrupt file means no head, and on a full disk the head stays in memory until that call.
     """
 
     def __init__(
@@ -142,6 +142,7 @@ class SiloHeadStore:
         self._previous: SiloHead | None = None
         # The step of the silo's weights. Validation and export records do not advance them.
         self._weight_step: int | None = None
+        self.has_changes = False
 
     @property
     def head(self) -> SiloHead | None:
@@ -188,15 +189,27 @@ class SiloHeadStore:
             self._weight_step = record.step
         if is_rewinding or self._head is None or record.index > self._head.index:
             self._head = current
-            with suppress(DiskFullError):
-                self._write_head(current, should_sync=is_rewinding or record.kind != "step")
+            self.has_changes |= is_rewinding or record.kind != "step"
+            try:
+                self._write_head(current)
+            except DiskFullError:
+                self.has_changes = True
+
+    def write_changes(self) -> None:
+        """Make `head` durable, unless only steps have been written since the last call."""
+        if self.has_changes and self._head is not None:
+            self._write_head(self._head)
+            self._disk.sync_slots()
+            self._slot_index, self.has_changes = 1 - self._slot_index, False
 
     def close(self) -> None:
+        with suppress(StorageError):
+            self.write_changes()
         with suppress(StorageError):
             self._disk.sync_slots()
         self._disk.close()
 
-    def _write_head(self, head: SiloHead, should_sync: bool) -> None:
+    def _write_head(self, head: SiloHead) -> None:
         self._write_count += 1
         slot = HeadSlot(
             self._write_count,
@@ -208,9 +221,6 @@ class SiloHeadStore:
             self._run.id,
         )
         self._disk.write_slot(self._slot_index, encode_slot(slot))
-        if should_sync:
-            self._disk.sync_slots()
-            self._slot_index = 1 - self._slot_index
 
 
 def _check_against(known: SiloHead, record: Record, record_hash: bytes) -> None:

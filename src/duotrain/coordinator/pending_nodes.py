@@ -1,10 +1,12 @@
 """A coordinator's memory, across restarts, of the nodes that have yet to learn the run's end."""
 
+import asyncio
 import contextlib
 from pathlib import Path
 
 from duotrain.errors import StorageError
 from duotrain.storage.state_file import StateFile
+from duotrain.system.concurrency import create_thread_pool
 
 PENDING_NODES_FILE_NAME = "pending-nodes.v1"
 
@@ -19,9 +21,21 @@ class PendingNodes:
         self._file = StateFile(state_directory / PENDING_NODES_FILE_NAME, list[NodeKey])
         self.keys = set(self._file.read_cached_value() or ())
         self._stored_keys = set(self.keys)
+        self._pool = create_thread_pool(1, "pending-nodes")
 
     def store_changes(self) -> None:
         if self.keys != self._stored_keys:
             self._stored_keys = set(self.keys)
-            with contextlib.suppress(StorageError):
-                self._file.replace_value(sorted(self.keys))
+            self._write_keys(sorted(self.keys))
+
+    async def store_changes_in_thread(self) -> None:
+        """Like `store_changes`, for a run that is still training."""
+        if self.keys != self._stored_keys:
+            self._stored_keys, loop = set(self.keys), asyncio.get_running_loop()
+            await asyncio.shield(
+                loop.run_in_executor(self._pool, self._write_keys, sorted(self.keys))
+            )
+
+    def _write_keys(self, keys: list[NodeKey]) -> None:
+        with contextlib.suppress(StorageError):
+            self._file.replace_value(keys)

@@ -96,6 +96,7 @@ class Shutdown:
     def record_end(self, run_end: messages.RunEnded) -> None:
         """Only the orchestrator can tell from its arguments whether a stopped run resumes."""
         self._update_pending_nodes()
+        self._pending.store_changes()
         if run_end.is_final or self._is_orchestrator:
             self._file.store(run_end)
         self._run_end = run_end
@@ -207,6 +208,7 @@ class Shutdown:
             self._report_status(),
         )
         self._update_pending_nodes()
+        self._pending.store_changes()
         if names := sorted(self._expired_names.intersection(self._get_awaited_names())):
             detail = f"no acknowledgement of the run's end from {', '.join(names)}"
             self._monitor.record_event("recovery", action="stop_waiting", detail=detail)
@@ -245,6 +247,7 @@ class Shutdown:
                 self._pending.keys.clear()
                 self._changes.notify()
             self._update_pending_nodes()
+            await self._pending.store_changes_in_thread()
             await asyncio.sleep(POLL_SECONDS)
 
     def _update_pending_nodes(self) -> None:
@@ -257,7 +260,6 @@ class Shutdown:
                 self._pending.keys -= self._select_replicas(self._pending.keys)
         elif self._has_committed():
             self._pending.keys |= keys
-        self._pending.store_changes()
 
     def _has_committed(self) -> bool:
         return self._initial_head_hash not in (None, self._ledger.head_hash)

@@ -1,7 +1,7 @@
 """Waiting for free disk space, which an operator can provide without a restart."""
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
 from duotrain.errors import DiskFullError
@@ -23,12 +23,19 @@ async def wait_for_disk_space(monitor: Monitor, error: DiskFullError) -> None:
     await asyncio.sleep(DISK_RETRY_SECONDS)
 
 
-async def retry_while_disk_is_full(monitor: Monitor, function: Callable[[], Result]) -> Result:
-    """Call `function` until it raises no DiskFullError, and then restore the monitor's state."""
+async def retry_while_disk_is_full(
+    monitor: Monitor,
+    function: Callable[[], Result],
+    run_write: Callable[[Callable[[], Result]], Awaitable[Result]] | None = None,
+) -> Result:
+    """Call `function` until it raises no DiskFullError, and then restore the monitor's state.
+
+    `run_write` calls it in a thread. Without one, it blocks the event loop.
+    """
     state = None
     while True:
         try:
-            result = function()
+            result = function() if run_write is None else await run_write(function)
         except DiskFullError as error:
             state = state or monitor.get_status().state
             monitor.record_cause(monitor.party_name, str(error))
@@ -40,11 +47,13 @@ async def retry_while_disk_is_full(monitor: Monitor, function: Callable[[], Resu
             return result
 
 
-async def retry_write_periodically(monitor: Monitor, write_changes: Callable[[], None]) -> None:
+async def retry_write_periodically(
+    monitor: Monitor, write_changes: Callable[[], Awaitable[None]]
+) -> None:
     """Run until cancelled. `write_changes` must do nothing unless an earlier write has failed."""
     while True:
         await asyncio.sleep(DISK_RETRY_SECONDS)
         try:
-            write_changes()
+            await write_changes()
         except DiskFullError as error:
             _record_wait_event(monitor, error)

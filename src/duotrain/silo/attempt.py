@@ -51,7 +51,7 @@ from duotrain.silo.executor.group import ExecutorGroup
 from duotrain.silo.executor.messages import Prepare, Start, TaskInput
 from duotrain.silo.follower import SiloFollower
 from duotrain.silo.metrics_encryption import encrypt_metrics
-from duotrain.silo.state_files.plan_writer import PlanWriter
+from duotrain.silo.state_files.plan_writer import FileWriter, PlanWriter
 from duotrain.silo.sums.released_sums import ReleasedSums
 from duotrain.silo.sums.sum_window import SumWindow
 from duotrain.silo.sums.term_sharing import TermSharing
@@ -93,6 +93,7 @@ class SiloContext(NamedTuple):
     plans: PlanHistory
     sums: ReleasedSums
     plan_writer: PlanWriter
+    files: FileWriter
     metrics_pool: Executor  # Runs no disk I/O, so a blocked fsync cannot delay a validation.
     broadcast: Callable[[messages.BaseMessage], None]
     dealing_timer: DealingTimer | None
@@ -483,7 +484,8 @@ class SiloAttempt:
                 context.metrics_pool, refine_summary, job, term, self._keys
             )
             metrics = compute_metrics(job, summary)
-        context.follower.validations.store_own_metrics(self.attempt.id, metrics)
+        store_metrics = context.follower.validations.store_own_metrics
+        await context.files.run_write(lambda: store_metrics(self.attempt.id, metrics))
         ciphertext = encrypt_metrics(context.options.identity.storage_key, self.attempt.id, metrics)
         context.broadcast(messages.OwnMetrics(self.attempt.id, ciphertext))
 

@@ -135,6 +135,7 @@ class SiloComputation:
             self._plans,
             self._sums,
             self._plan_writer,
+            node.files,
             self._metrics_pool,
             node.broadcast,
             timer if is_remote(options.consortium) and not node.model.is_streamed else None,

@@ -30,6 +30,7 @@ async def store_final_metrics(
     node: SiloNode, inputs: SiloInputs, report_progress: Callable[[], None]
 ) -> None:
     """Call once the run has ended. `report_progress` runs periodically until the scoring ends."""
+    await node.files.wait_until_idle()
     job, directory = node.model.job, node.options.state_directory
     validations, head = node.follower.validations, node.follower.heads.head
     # Without a validation of the last step, the rows may fail the range checks.
@@ -52,7 +53,7 @@ async def store_final_metrics(
         if metrics is not stored:
             write_bank_metrics(directory, model_digest, {name: metrics})
 
-    await retry_while_disk_is_full(node.monitor, write_files)
+    await retry_while_disk_is_full(node.monitor, write_files, node.files.run_write)
     if warning := format_margin_warning(metrics.model):
         _logger.warning(warning)
 

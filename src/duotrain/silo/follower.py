@@ -46,6 +46,7 @@ class SiloFollower:
         self.unmasker = PayloadUnmasker(model)
         self.setup_attempt = self.setup_sum = self._inputs_hash = b""
         self._weight_record: Record | None = None  # The newest applied step or checkpoint.
+        self._is_in_sequence = False
         self._model = model
         self._storage_key = options.identity.storage_key
         self._verified_checkpoints = model.create_rotation()
@@ -104,8 +105,7 @@ class SiloFollower:
         if config.export_index and not self.releases.has_outputs(config.export_hash):
             missing_export_index = config.export_index
         indexes = config.checkpoint_index, missing_export_index
-        is_replaced = self.heads.is_rewinding or self.replay.has_lost_validation
-        extent = (0, b"") if is_replaced else self.validations.get_extent()
+        extent = (0, b"") if self.needs_rewind else self.validations.get_extent()
         return messages.Subscribe(self.get_report(), *indexes, *extent)
 
     def has_reached_subscription(self) -> bool:
@@ -126,35 +126,60 @@ class SiloFollower:
     def apply_release(
         self, releases: Sequence[messages.RecordDelivery], masked: Words | LazyWords | None
     ) -> None:
-        """Apply a record that both servers have released. Without masked, verify a checkpoint."""
+        """Apply a record that both servers have released. Without masked, verify a checkpoint.
+
+        Call `write_changes` next. After `begin_rewind`, only a validation or an export fsyncs here.
+        """
         record, seeds = releases[0].record, [Seed(release.mask_seed) for release in releases]
         check_mask_seeds(record, seeds)
         self._snapshots.check_successor(record)
-        if self.heads.is_rewinding or self.replay.has_lost_validation:
-            self.validations.begin_rewind()
-            self.replay.has_lost_validation = False
+        self.begin_rewind()
         if masked is None:
             self.heads.accept_record(record)
             self._verify_checkpoint(record, seeds)
         elif record.kind == "export" or isinstance(masked, LazyWords):
             exported = self.unmasker.unmask_export(record, masked, seeds)
             self.heads.accept_record(record)
+            self.heads.write_changes()
             self._apply_export(record, exported, [release.seal_fingerprint for release in releases])
         else:
             released = self.unmasker.unmask_record(record, masked, seeds)
             self.heads.accept_record(record)
             if record.kind == "validation":
+                with contextlib.suppress(DiskFullError):
+                    self.heads.write_changes()
                 ciphertexts = [release.encrypted_metrics for release in releases]
                 own = decrypt_metrics(self._storage_key, record.attempt, ciphertexts)
                 self.validations.restore_own_metrics(record.attempt, own)
             self._apply_payload(record, released)
-        if self._is_next_record(record):
+        self._is_in_sequence = self._is_next_record(record)
+        if self._is_in_sequence:
             self.record = record
             if record.kind in ("step", "checkpoint"):
                 self._weight_record = record
-            with contextlib.suppress(DiskFullError):  # Training continues until the next export.
-                self.releases.write_changes()
-                self.validations.write_entries()
+
+    @property
+    def needs_rewind(self) -> bool:
+        return self.heads.is_rewinding or self.replay.has_lost_validation
+
+    def begin_rewind(self) -> None:
+        if self.needs_rewind:
+            self.validations.begin_rewind()
+            self.replay.has_lost_validation = False
+
+    @property
+    def has_changes(self) -> bool:
+        """A replay's earlier validations are written together, once it applies a next record."""
+        has_entries = self._is_in_sequence and self.validations.has_changes
+        return self.heads.has_changes or self.releases.has_changes or has_entries
+
+    def write_changes(self) -> None:
+        """After a DiskFullError, training can continue until the next export."""
+        with contextlib.ExitStack() as writes:  # Each runs, last first, even if another fails.
+            if self._is_in_sequence:
+                writes.callback(self.validations.write_entries)
+            writes.callback(self.releases.write_changes)
+            writes.callback(self.heads.write_changes)
 
     def _is_next_record(self, record: Record) -> bool:
         """A replay that skips to a checkpoint first sends earlier validations and an export."""

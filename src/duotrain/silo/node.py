@@ -12,6 +12,7 @@ from duotrain.runtime.options import NodeOptions
 from duotrain.silo.exit_gate import ExitGate
 from duotrain.silo.follower import SiloFollower
 from duotrain.silo.range_checks import CheckOpener
+from duotrain.silo.state_files.plan_writer import FileWriter
 from duotrain.system.concurrency import (
     Notifier,
 )
@@ -31,3 +32,9 @@ class SiloNode(NamedTuple):
     changes: Notifier
     broadcast: Callable[[messages.BaseMessage], None]
     """Sends a message to the coordinators of the current session."""
+    files: FileWriter
+    """Runs every call of the follower that may fsync."""
+
+    async def write_changes(self) -> None:
+        if self.follower.has_changes:
+            await self.files.run_write(self.follower.write_changes)

@@ -48,7 +48,7 @@ from duotrain.silo.setup_version import (
     select_previous_version,
 )
 from duotrain.silo.state_files.head_sync import sync_heads
-from duotrain.silo.state_files.plan_writer import PlanWriter
+from duotrain.silo.state_files.plan_writer import FileWriter, PlanWriter
 from duotrain.system.concurrency import (
     Notifier,
     create_thread_pool,
@@ -124,6 +124,7 @@ class Silo:
         if options.job.training.straggler_policy == "defer":
             self._plans.create_file()
         self._sync_pool = create_thread_pool(1, "heads")
+        self._file_pool = create_thread_pool(1, "files")
         checks = CheckOpener(model, monitor, self._broadcast, heads.get_run_id)
         self._node = SiloNode(
             options,
@@ -137,6 +138,7 @@ class Silo:
             CongestionDetector(endpoint.link),
             Notifier(),
             self._broadcast,
+            FileWriter(self._file_pool),
         )
         self._session: SiloSession | None = None
 
@@ -164,6 +166,7 @@ class Silo:
 
         async def run_sessions() -> None:
             while True:
+                await node.files.wait_until_idle()  # The last session may have left a write.
                 hello = self._create_hello(replica_index, inputs)
                 self._session = SiloSession(node, inputs, computation)
                 with exit_gate.delay_errors():
@@ -174,7 +177,7 @@ class Silo:
             computation.run_executors(),
             self._end_run(inputs, is_finished),
             sync_heads(heads, options.state_directory, node.changes, self._sync_pool),
-            retry_write_periodically(node.monitor, follower.releases.write_changes),
+            retry_write_periodically(node.monitor, node.write_changes),
         ]
         if is_fallback and heads.head is None:
             loops.append(exit_gate.limit_fallback(VersionChange(SETUP_VERSION)))
@@ -190,6 +193,7 @@ class Silo:
             return change
         finally:
             node.status.cancel_timer()
+            self._file_pool.shutdown()
 
     def _create_hello(self, replica_index: int, inputs: SiloInputs) -> messages.SiloHello:
         options, follower, summary = self._node.options, self._node.follower, inputs.summary

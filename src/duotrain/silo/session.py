@@ -5,13 +5,14 @@ orchestrator's commands. It ends, and drops its attempts, when either connection
 """
 
 import asyncio
+import contextlib
 import functools
 from collections.abc import Callable, Sequence
 from typing import Any
 
 import msgspec
 
-from duotrain.errors import HaltError, quote_claim
+from duotrain.errors import DiskFullError, HaltError, quote_claim
 from duotrain.monitoring.wait_report import publish_disk_fault, replace_unknown_names
 from duotrain.net.connection import Connection
 from duotrain.net.liveness import SILO_PING_LIMITS
@@ -125,7 +126,7 @@ class SiloSession:
 
         async def retry_write(write_files: Callable[[], Any]) -> Any:
             write = functools.partial(follower.write_or_free_space, write_files)
-            return await retry_while_disk_is_full(node.monitor, write)
+            return await retry_while_disk_is_full(node.monitor, write, node.files.run_write)
 
         reader = RecordDeliveryReader(self._inbox, self.connections, context.sums, node.changes)
         while True:
@@ -134,11 +135,19 @@ class SiloSession:
             if (record := releases[0].record).kind == "export" and masked is not None:
                 size, directory = follower.outputs.get_export_size(), node.options.state_directory
                 masked = await reader.read_export(record, masked, size, directory, retry_write)
-            if record.kind != "step":  # `check` compares it with the current inputs.
-                self._inputs.digest_file.store_digest(node.options.job.setup_version)
+            digest_file, version = self._inputs.digest_file, node.options.job.setup_version
+            if record.kind != "step" and not digest_file.is_stored(version):  # For `check`.
+                await node.files.run_write(functools.partial(digest_file.store_digest, version))
             # Only an export and the start of a rewind need disk space. Both are idempotent.
-            apply_release = functools.partial(follower.apply_release, releases, masked)
-            await retry_write(apply_release)
+            if follower.needs_rewind:
+                await retry_write(follower.begin_rewind)
+            if record.kind in ("validation", "export"):  # No attempt runs ahead of these.
+                await retry_write(functools.partial(follower.apply_release, releases, masked))
+            else:
+                await node.files.wait_until_idle()
+                follower.apply_release(releases, masked)
+            with contextlib.suppress(DiskFullError):
+                await node.write_changes()
             self.broadcast(follower.get_report())
             context.sums.discard_sums(record.step)
             if head := follower.heads.head:  # Unlike a replayed record, it never goes back.
@@ -194,7 +203,7 @@ class SiloSession:
     ) -> None:
         has_tables = self._inputs.has_open_tables
         is_ready = has_tables and all(pong.is_ready for pong in executor_pongs)
-        is_ready &= not context.plan_writer.is_blocked()
+        is_ready &= not (context.plan_writer.is_blocked() or self._node.files.is_blocked())
         is_stalled = bool(self._node.congestion.poll_peers([self._helper_detector]))
         progress_count = sum(pong.progress_count for pong in executor_pongs)
         closed = sorted({node for pong in executor_pongs for node in pong.closed})

@@ -40,6 +40,27 @@ PlanHistory.write_file = write_file
 plan_writer.MIN_WRITE_TIMEOUT_SECONDS = plan_writer.MAX_WRITE_TIMEOUT_SECONDS = 0.5
 sys.exit(run_command(sys.argv[2:]))
 """
+LOOP_FSYNC_SCRIPT = """
+import asyncio, os, sys, traceback
+from duotrain.cli.main import run_command
+
+def observe_calls(real_function):
+    def fsync(descriptor):
+        if asyncio._get_running_loop():
+            frames = (frame for frame in traceback.extract_stack() if "duotrain" in frame.filename)
+            with open(sys.argv[1], "a") as log:
+                print(*(frame.name for frame in frames), file=log)
+        real_function(descriptor)
+
+    return fsync
+
+os.fsync, os.fdatasync = observe_calls(os.fsync), observe_calls(os.fdatasync)
+sys.exit(run_command(sys.argv[2:]))
+"""
+START_FUNCTIONS = {"__aenter__", "_run_on_ledger", "run_silo", "run_worker"}
+"""Their fsyncs precede the node's first connection, or follow its last."""
+END_FUNCTIONS = {"record_end", "adopt_outcome", "_handle_coordinator_message", "store_changes"}
+"""They store the end of the run at a server, once every bank has its model."""
 TRAINING = {
     "steps": 10**6,
     "checkpoint_interval": 10**6,
@@ -107,3 +128,21 @@ def test_blocked_fsync_of_the_head_does_not_block_a_validation(tmp_path):
     ) as cluster:
         wait_until((tmp_path / "blocked.entered").exists, "a blocked fsync call")
         cluster.wait_until_step(cluster.get_status().committed_step + 100)
+
+
+@pytest.mark.parametrize("silo_layers", [[], [{"type": "linear", "out_features": 4}]], ids=len)
+def test_no_event_loop_calls_fsync_while_the_run_needs_its_node(tmp_path, silo_layers):
+    """A slow disk would stop the node's heartbeats, so that its peers close their connections."""
+    job = {
+        "data": {"validation_fraction": 0.2},
+        "model": {"silo": silo_layers},
+        "training": {"checkpoint_interval": 4, "straggler_policy": "defer"},
+        "validation": {"interval": 7} if silo_layers else {},
+    }
+    log_path = tmp_path / "fsyncs.log"
+    prefix = [sys.executable, "-c", LOOP_FSYNC_SCRIPT, str(log_path)]
+    create_workspace(tmp_path, job=job).run_cluster(command_prefix=prefix, has_standbys=True)
+    stacks = set(log_path.read_text().splitlines())
+    allowed_names = START_FUNCTIONS | END_FUNCTIONS
+    assert stacks
+    assert [stack for stack in stacks if allowed_names.isdisjoint(stack.split())] == []

@@ -5,7 +5,7 @@ import errno
 import os
 import re
 import shutil
-from contextlib import closing
+from contextlib import closing, suppress
 
 import pytest
 from msgspec.structs import replace
@@ -13,9 +13,15 @@ from msgspec.structs import replace
 from duotrain.audit.log_audit import audit_directories
 from duotrain.commit.errors import SessionError
 from duotrain.commit.replication.messages import ChainAcknowledgement
-from duotrain.commit.silo_head import HEAD_FILE_NAME, SLOT_SIZE_BYTES, SiloHead, SiloHeadStore
+from duotrain.commit.silo_head import (
+    HEAD_FILE_NAME,
+    SLOT_SIZE_BYTES,
+    SiloHead,
+    SiloHeadStore,
+    read_current_slot,
+)
 from duotrain.config.run_table import RunTable
-from duotrain.errors import HaltError, StorageError
+from duotrain.errors import DiskFullError, HaltError, StorageError
 from support.ledger_pair import JOB_HASH, run_with_pair
 
 LOST_HEAD = SiloHead(9, 9, b"x" * 32)
@@ -30,6 +36,8 @@ def run_silo(pair, records=()):
     with closing(SiloHeadStore(get_silo_directory(pair), JOB_HASH, run=pair.run)) as store:
         for record in records:
             store.accept_record(record)
+            with suppress(DiskFullError):
+                store.write_changes()
         return store.head
 
 
@@ -96,6 +104,24 @@ async def test_a_full_disk_keeps_the_head_in_memory(pair, monkeypatch):
     records = await commit_replay(pair, "step")
     monkeypatch.setattr(os, "pwrite", fail_write)
     assert run_silo(pair, records).step == 1
+
+
+@run_with_pair
+async def test_a_head_that_a_full_disk_refused_is_written_later(pair, monkeypatch):
+    def fail_write(*arguments):
+        raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+
+    records = await commit_replay(pair, "step", "export")
+    with closing(SiloHeadStore(get_silo_directory(pair), JOB_HASH)) as store:
+        with monkeypatch.context() as patches:
+            patches.setattr(os, "pwrite", fail_write)
+            for record in records:
+                store.accept_record(record)
+            with pytest.raises(DiskFullError):
+                store.write_changes()
+        store.accept_record(records[-1])  # As the silo retries the export.
+        store.write_changes()
+        assert read_current_slot(get_silo_directory(pair)).head.index == records[-1].index
 
 
 @run_with_pair

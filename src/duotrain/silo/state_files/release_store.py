@@ -95,6 +95,10 @@ class ReleaseStore:
         if release.record_hash in (record.parent_hash, logged_hash):
             self._set_fields(release=None)
 
+    @property
+    def has_changes(self) -> bool:
+        return self._is_dirty
+
     def write_changes(self) -> None:
         """Make the content durable. After an error, the next call writes it again."""
         if self._is_dirty:

@@ -43,13 +43,16 @@ class TableDigestFile:
             )
         return self.has_digest()
 
+    def is_stored(self, setup_version: int = 0) -> bool:
+        has_version = setup_version in (0, self._stored_version)
+        return has_version and self._stored_digest == self._table_digest
+
     def store_digest(self, setup_version: int = 0) -> None:
         """Call once a server has compared the digest with the run's first record.
 
         Pass `setup_version` only if the servers have confirmed it.
         """
-        has_version = setup_version in (0, self._stored_version)
-        if self._stored_digest != self._table_digest or not has_version:
+        if not self.is_stored(setup_version):
             with contextlib.suppress(StorageError):
                 version_suffix = bytes([setup_version]) if setup_version else b""
                 self._file.overwrite_value(self._table_digest + version_suffix)

@@ -95,6 +95,10 @@ class ValidationLog:
                 self._steps = {key: value for key, value in self._steps.items() if value != step}
             self._steps[attempt], self._last_step = step, max(step, self._last_step)
 
+    @property
+    def has_changes(self) -> bool:
+        return bool(self._unwritten_entries)
+
     def write_entries(self) -> None:
         """Make every entry durable. After an error, the next call writes them again."""
         if not self._unwritten_entries:

@@ -1,0 +1,20 @@
+# One bank with 3.5 s per fsync made a validation fail for ever
+
+**Found by.** The independent `power` test.
+
+**Symptom.** Steps committed, but every attempt at the validation aborted with `bank-01 is disconnected`: 21 aborts in 150 s.
+
+**Cause.** The bank stored its own metrics in the event loop. Two fsyncs stopped its heartbeats for more than 6 s, and each retry repeated them.
+
+**Fix.** A trace of every fsync in an event loop found 30 call sites. At a bank, all that follow its start now run in one thread, in order: own metrics, the head, the release,
+the validation log, the model and the final metrics. Validations and exports are applied in that thread. Steps, checkpoints and the setup are applied in the loop, because attempts
+read the state meanwhile, and their files follow before the bank reports the record. While that thread is blocked, the bank answers pings as not ready, so a replica can take over.
+A coordinator writes `pending-nodes.v1` in a thread during training.
+
+The thread of the head's periodic fsync was not reused: a blocked one must [not block a validation](validation-blocked-by-fsync.md).
+
+**What stays in an event loop.** A node's start, before its first connection, and a server process's record of the run's end, once every bank has its model.
+
+**Cost.** One hand-over to a thread per checkpoint, validation and export. A step has none.
+
+**Test.** `test_no_event_loop_calls_fsync_while_the_run_needs_its_node` in `tests/cluster/storage/test_blocked_silo_disk.py`.
