@@ -193,6 +193,10 @@ class SimulatedConnection:
         if frame := self._encode_frame(message, arrays):
             self._transmit_frame(*frame)
 
+    def send_capped(self, message, *arrays):
+        """A simulated link has no upload limit."""
+        self.send(message, *arrays)
+
     def send_bulk(self, message, *arrays, priority):
         """Until the message leaves, `send` and any lower priority overtake it."""
         if frame := self._encode_frame(message, arrays):

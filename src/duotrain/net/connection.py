@@ -162,6 +162,16 @@ class Connection:
         if self.on_transfer is not None:
             self.on_transfer(message, len(content[0]) + byte_count, False)
 
+    def send_capped(self, message: msgspec.Struct, *arrays: Words) -> None:
+        """Like `send`, but within the operator's upload limit, ahead of all bulk messages.
+
+        Under such a limit, a later `send` may overtake `message`.
+        """
+        if self._scheduler.has_upload_limit:
+            self.send_bulk(message, *(array.copy() for array in arrays), priority=-1)
+        else:
+            self.send(message, *arrays)
+
     def set_priority_limit(self, limit: float) -> None:
         """Hold later bulk messages whose priority is `limit` or more, until the limit rises."""
         self._scheduler.set_priority_limit(self._channel, limit)

@@ -127,7 +127,7 @@ class Session:
     async def _exchange_halves(self, sum_index: int, halves: Sequence[Words]) -> list[Words]:
         for server, half, other_half in zip(self._servers, halves, halves[::-1], strict=True):
             message = messages.TermHalf(sum_index, len(other_half), self.completed_step)
-            self.connections[server.name].send(message, half)
+            self.connections[server.name].send_capped(message, half)
         return [words for _, words in await self._receive_both(messages.TotalHalf)]
 
     async def _receive_both(self, expected_type: type[MessageT]) -> list[tuple[MessageT, Words]]:

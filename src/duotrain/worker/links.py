@@ -43,8 +43,7 @@ class WorkerLinks:
         }
         self.silos: dict[Connection, ConnectedSilo] = {}
         """In the order in which their newest terms arrived."""
-        self.other_group_silos: Container[int] = ()
-        """The silos for which the newest assignment has other collectors than this worker."""
+        self._other_group_silos: dict[bytes, Container[int]] = {}
         self.sum_part_count = 1
         """The parts of a step's sum per owner, which leave in one burst."""
         self.part_timer = PartTimer()
@@ -52,6 +51,15 @@ class WorkerLinks:
     def add_silo(self, connection: Connection, silo_index: int) -> ConnectedSilo:
         self.silos[connection] = silo = ConnectedSilo(silo_index, deque(maxlen=MAX_OPEN_MAILBOXES))
         return silo
+
+    def set_other_group_silos(self, attempt_id: bytes, silo_indexes: Container[int]) -> None:
+        """Record the silos for which an attempt has other collectors than this worker.
+
+        The entry outlives the attempt, whose sum may arrive from a sibling after the commit.
+        """
+        self._other_group_silos[attempt_id] = silo_indexes
+        if len(self._other_group_silos) > MAX_OPEN_MAILBOXES:
+            del self._other_group_silos[next(iter(self._other_group_silos))]
 
     def record_term(self, connection: Connection) -> None:
         self.silos[connection] = self.silos.pop(connection)
@@ -82,8 +90,10 @@ class WorkerLinks:
             if item[0].hello.receives_sums and item[0] is not skipped
         ]
         limit_bytes = MAX_SUM_BACKLOG_BYTES * self.sum_part_count
+        newest_silos = next(reversed(self._other_group_silos.values()), ())
+        other_group_silos = self._other_group_silos.get(message.attempt_id, newest_silos)
         for connection, silo in items:
-            is_due = silo.silo_index not in self.other_group_silos and not message.is_validation
+            is_due = silo.silo_index not in other_group_silos and not message.is_validation
             has_capacity = connection.queued_bytes < limit_bytes
             if not ((is_due and has_capacity) or message.attempt_id in silo.attempt_ids):
                 continue

@@ -344,7 +344,7 @@ class Worker:
         self._round_trips.report_mean()
         silo_parts = self._context.model.list_parts("step", Sum.SILO)
         self._links.sum_part_count = -(-len(silo_parts) // self._context.model.owner_count)
-        self._links.other_group_silos = task_plan.list_other_group_silos()
+        self._links.set_other_group_silos(spec.id, task_plan.list_other_group_silos())
         attempt = WorkerAttempt(task_plan, inputs or ShardValues(), base)
         if spec.kind in UPDATE_KINDS:
             self._cache.add_entry(spec.id, attempt.results)

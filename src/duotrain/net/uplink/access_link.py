@@ -48,6 +48,11 @@ class AccessLink:
         if not process_index:
             values[_PACING_RATE] = self._pacing_rate
 
+    @property
+    def has_upload_limit(self) -> bool:
+        """Whether an operator has set an upper bound."""
+        return self._max_upload_rate < math.inf
+
     def limit_upload_rate(self, bytes_per_second: float) -> None:
         """Apply an operator's upper bound."""
         self._max_upload_rate = bytes_per_second

@@ -33,6 +33,10 @@ class LinkScheduler:
         self._is_waiting_for_time = False
         self._is_stopped = False
 
+    @property
+    def has_upload_limit(self) -> bool:
+        return self._link.has_upload_limit
+
     def admit_write(self, channel: BulkChannel, priority: int, byte_count: int) -> bool:
         """Return whether the caller may write a message itself, and if so count its bytes."""
         is_paced = self._is_waiting_for_time or self._link.get_pacing_rate() < math.inf

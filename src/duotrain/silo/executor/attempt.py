@@ -276,11 +276,11 @@ class ExecutorAttempt:
         primary = connections[0 if dealer is None else task.primary_index]
         message = Material(self.id, task, phase)
         if dealer is not None and (count := dealer.broadcast_counts[phase]):
-            connections[1 - task.primary_index].send(message, *material[:count])
+            connections[1 - task.primary_index].send_capped(message, *material[:count])
         if task.route_index is not None and phase == 1:
             self._send_bulk(primary, message, material, Stage.ROWS)
-        else:  # These few words end a task, so they overtake everything.
-            primary.send(message, *material)
+        else:  # These words end a task, so they overtake everything.
+            primary.send_capped(message, *material)
 
     def _send_bulk(
         self,
