@@ -6,16 +6,21 @@ so that a bank can join or leave while the others keep running.
 
 import asyncio
 import contextlib
-import ssl
+import socket
 from collections.abc import Iterator
+from datetime import UTC, datetime
 from typing import TypeAlias
 
 import msgspec
 
 from duotrain.agent.settings import Member
 from duotrain.agent.statements import MAX_SUBMISSION_BYTES, SignedStatement, sanitize_text
-from duotrain.net.errors import ConnectionClosed, PeerRefused
+from duotrain.agent.tls_socket import TlsSocket, open_tls_socket
+from duotrain.config.consortium import decode_certificate
+from duotrain.net.errors import ConnectionClosed, PeerRefused, ProtocolError
 from duotrain.net.proxies.routing import Router
+from duotrain.net.tls import read_expiry_time
+from duotrain.runtime.certificate_expiry import describe_expiry
 
 TIMEOUT_SECONDS = 30.0
 """For a handshake, and without progress. Peers send an empty `Batch` while they are idle."""
@@ -59,22 +64,17 @@ _DECODER: msgspec.json.Decoder[Message] = msgspec.json.Decoder(Message)
 class Channel:
     """Raises ConnectionClosed after any failure of the connection or any invalid message."""
 
-    def __init__(
-        self, member: Member, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
-    ) -> None:
-        self._reader, self._writer, self._buffer = reader, writer, bytearray()
-        tls_session = writer.get_extra_info("ssl_object")
-        certificate = tls_session.getpeercert(binary_form=True) if tls_session else b""
-        self.peer_name = member.names_by_certificate.get(certificate, "")
-        """Empty if the certificate is not itself pinned, but was issued with a pinned one."""
+    def __init__(self, member: Member, tls_socket: TlsSocket) -> None:
+        self._socket, self._buffer = tls_socket, bytearray()
+        certificate = tls_socket.session.get_peer_certificate()
+        self.peer_name, _ = member.pinned_certificates.parties_by_certificate[certificate]
 
     async def send_message(self, message: Message) -> None:
         line = memoryview(msgspec.json.encode(message) + b"\n")
         with _translate_errors():
             for offset in range(0, len(line), CHUNK_BYTES):
-                self._writer.write(line[offset : offset + CHUNK_BYTES])
                 async with asyncio.timeout(TIMEOUT_SECONDS):
-                    await self._writer.drain()
+                    await self._socket.send_chunk(line[offset : offset + CHUNK_BYTES])
 
     async def receive_message(self) -> Message:
         searched_size = 0
@@ -83,50 +83,53 @@ class Channel:
                 if (searched_size := len(self._buffer)) > MAX_LINE_BYTES:
                     raise PeerRefused(f"invalid message (more than {MAX_LINE_BYTES:,} bytes)")
                 async with asyncio.timeout(TIMEOUT_SECONDS):
-                    if not (chunk := await self._reader.read(CHUNK_BYTES)):
-                        raise EOFError
-                self._buffer += chunk
+                    self._buffer += await self._socket.receive_chunk()
             line = bytes(self._buffer[:end])
             del self._buffer[: end + 1]
             return _DECODER.decode(line)
 
     def close(self) -> None:
-        self._writer.close()
+        self._socket.close()
 
 
 async def open_channel(member: Member, server_name: str) -> Channel:
     """Connect to the agent of `server_name`, or raise NetworkError."""
+    expiry_time = read_expiry_time(decode_certificate(member.credential.certificate), member.name)
+    if expiry_time < (now := datetime.now(UTC)):
+        raise PeerRefused(describe_expiry(member.name, expiry_time, now))
     address = member.agent_addresses[server_name]
     path = Router(member.consortium, is_silo=member.role == "silo").find_path(address)
-    sock = await path.open_socket()
-    with _translate_errors():
-        streams = await asyncio.open_connection(
-            sock=sock,
-            ssl=member.client_context,
-            server_hostname=path.tls_name or "",
-            ssl_handshake_timeout=TIMEOUT_SECONDS,
-        )
-    channel = Channel(member, *streams)
-    if channel.peer_name != server_name:
-        channel.close()
-        raise PeerRefused(f"{address} has another party's certificate; check the consortium file")
+    sock, context = await path.open_socket(), member.pinned_certificates.client_context
+    with path.record_failure(sock):
+        with _translate_errors(PeerRefused):
+            async with asyncio.timeout(TIMEOUT_SECONDS):
+                channel = Channel(member, await open_tls_socket(sock, context, path.tls_name))
+        if channel.peer_name != server_name:
+            channel.close()
+            raise PeerRefused(
+                f"{address} has another party's certificate; check the consortium file"
+            )
     return channel
 
 
+async def accept_channel(member: Member, sock: socket.socket) -> Channel:
+    """Authenticate the client of `sock`. Raise PeerRefused if TLS fails."""
+    context = member.pinned_certificates.get_server_context()
+    with _translate_errors(PeerRefused):
+        async with asyncio.timeout(TIMEOUT_SECONDS):
+            return Channel(member, await open_tls_socket(sock, context))
+
+
 @contextlib.contextmanager
-def _translate_errors() -> Iterator[None]:
+def _translate_errors(tls_error_type: type[ConnectionClosed] = ConnectionClosed) -> Iterator[None]:
+    """A server's alert follows the client's handshake, and may be due to a pending reload."""
     try:
         yield
     except TimeoutError:
         raise ConnectionClosed(f"no answer within {TIMEOUT_SECONDS:.0f} s") from None
-    except ssl.SSLCertVerificationError as error:
-        raise PeerRefused(
-            f"its certificate is not accepted ({error.verify_message}); check the consortium file"
-        ) from None
+    except ProtocolError as error:
+        raise tls_error_type(str(error)) from None
     except (OSError, EOFError, RuntimeError):  # uvloop raises RuntimeError once it has closed.
-        raise ConnectionClosed(
-            "the connection was closed; check that its agent runs, and that its consortium file "
-            "has this party's certificate"
-        ) from None
+        raise ConnectionClosed("the connection was closed; check that its agent runs") from None
     except (msgspec.MsgspecError, UnicodeError, RecursionError) as error:
         raise PeerRefused(f"invalid message ({sanitize_text(str(error))})") from None

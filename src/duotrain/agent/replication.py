@@ -7,21 +7,22 @@ No position is remembered between connections, so an old or empty disk needs no 
 import asyncio
 import contextlib
 import logging
+import socket
 from collections import Counter
 from collections.abc import Callable
 from typing import NoReturn
 
 from duotrain.agent.channel import (
     MAX_BATCH_LENGTH,
-    TIMEOUT_SECONDS,
     Batch,
     Channel,
     Inventory,
     SubmitReply,
     SubmitRequest,
+    accept_channel,
     open_channel,
 )
-from duotrain.agent.listener import serve_connections
+from duotrain.agent.listener import serve_tcp_clients
 from duotrain.agent.settings import Settings
 from duotrain.agent.statements import InvalidStatementError, Statement, Submission, verify_statement
 from duotrain.agent.store import StatementStore
@@ -35,6 +36,7 @@ RECONNECT_DELAY_SECONDS = 0.5
 HEARTBEAT_INTERVAL_SECONDS = 5.0
 MAX_CONNECTIONS_PER_BANK = 24
 _KEY_BYTES = 16
+_MAX_REMEMBERED_PROBLEMS = 4096
 _KEYS_PER_INVENTORY = 2**14
 _LOGGER = logging.getLogger(__name__)
 
@@ -47,6 +49,7 @@ class Replicator:
     ) -> None:
         self._settings, self._store, self._on_submission = settings, store, on_submission
         self._connection_counts = Counter[str]()
+        self._reported_problems = set[str]()
         self.disconnected_servers = set(settings.agent_addresses)
         """The servers whose agents have not sent all of their statements on an open connection."""
         if settings.is_primary:
@@ -82,18 +85,27 @@ class Replicator:
     async def _accept_clients(self) -> NoReturn:
         settings = self._settings
         host, port = settings.agent_addresses[settings.name]
-        await serve_connections(
-            await bind_socket(Address(settings.options.listen_host or host, port)),
-            lambda reader, writer: self._serve_client(Channel(settings, reader, writer)),
-            ssl=settings.server_context,
-            ssl_handshake_timeout=TIMEOUT_SECONDS,
-        )
+        sock = await bind_socket(Address(settings.options.listen_host or host, port))
+        await serve_tcp_clients(sock, self._serve_client, self._report_problem)
 
-    async def _serve_client(self, channel: Channel) -> None:
-        with contextlib.suppress(NetworkError, InvalidStatementError):
+    def _report_problem(self, problem: str) -> None:
+        """Log each distinct `problem` once, because a refused client retries."""
+        if problem not in self._reported_problems:
+            if len(self._reported_problems) >= _MAX_REMEMBERED_PROBLEMS:
+                self._reported_problems.clear()
+            self._reported_problems.add(problem)
+            _LOGGER.warning("%s", problem)
+
+    async def _serve_client(self, sock: socket.socket, peer_host: str) -> None:
+        try:
+            channel = await accept_channel(self._settings, sock)
+        except NetworkError as error:
+            if isinstance(error, PeerRefused):
+                self._report_problem(f"refused a client at {peer_host}: {error}")
+            return
+        with contextlib.closing(channel), contextlib.suppress(NetworkError, InvalidStatementError):
             name, counts = channel.peer_name, self._connection_counts
-            is_server = name in self._settings.agent_addresses
-            if name and (is_server or counts[name] < MAX_CONNECTIONS_PER_BANK):
+            if name in self._settings.agent_addresses or counts[name] < MAX_CONNECTIONS_PER_BANK:
                 counts[name] += 1
                 try:
                     await self._answer_client(channel)

@@ -5,6 +5,7 @@ import contextlib
 import logging
 import time
 from collections.abc import Iterable
+from datetime import UTC, datetime
 from typing import NoReturn
 
 import msgspec
@@ -29,6 +30,7 @@ from duotrain.agent.store import StatementStore
 from duotrain.agent.submitter import confirm_statements
 from duotrain.errors import ConfigError, DuotrainError, StorageError
 from duotrain.monitoring.status_files import write_atomically
+from duotrain.runtime.certificate_expiry import WARNING_INTERVAL_SECONDS, iterate_expiry_warnings
 from duotrain.storage.atomic_file import PRIVATE_DIRECTORY_MODE, PRIVATE_MODE, create_directory
 from duotrain.storage.file_locks import check_lock_support
 from duotrain.system.internal_errors import get_first_error
@@ -56,9 +58,18 @@ class Agent:
         self._store.renew_signatures(settings)
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._advance_runs())
+            tasks.create_task(self._log_expiry_warnings())
             tasks.create_task(self._replicator.run_connections())
             tasks.create_task(self._approver.apply_policy())
             tasks.create_task(serve_decisions(settings.options.state_directory, self._decide))
+
+    async def _log_expiry_warnings(self) -> NoReturn:
+        settings = self._settings
+        arguments = settings.consortium, settings.name, settings.credential.certificate
+        while True:
+            for warning in iterate_expiry_warnings(*arguments, datetime.now(UTC)):
+                _LOGGER.warning("%s", warning)
+            await asyncio.sleep(WARNING_INTERVAL_SECONDS)
 
     async def _advance_runs(self) -> NoReturn:
         settings, store = self._settings, self._store

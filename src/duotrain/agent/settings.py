@@ -1,7 +1,6 @@
 """An agent's options, and the content of its identity, consortium file and policy file."""
 
 import contextlib
-import ssl
 from collections.abc import Sequence
 from dataclasses import dataclass
 from pathlib import Path
@@ -9,16 +8,10 @@ from pathlib import Path
 from duotrain.agent.policy import Policy, load_policy
 from duotrain.agent.slots import COORDINATOR, SILO, check_slot_addresses, get_node_addresses
 from duotrain.agent.statements import Submission
-from duotrain.config.consortium import (
-    Address,
-    Consortium,
-    Server,
-    decode_certificate,
-    load_consortium,
-)
+from duotrain.config.consortium import Address, Consortium, Server, load_consortium
 from duotrain.errors import ConfigError
 from duotrain.net.identities.identity import load_identity
-from duotrain.net.identities.pinned_certificates import select_credential
+from duotrain.net.identities.pinned_certificates import PinnedCertificates, select_credential
 
 
 @dataclass(frozen=True)
@@ -67,30 +60,7 @@ class Member:
                 f"{consortium_path} lacks the address of a server's agent; write it with "
                 "`duotrain consortium --orchestrator-agent HOST:PORT --helper-agent HOST:PORT`"
             )
-        self.names_by_certificate = {
-            decode_certificate(pem): party.name
-            for party, _ in self.consortium.iterate_parties()
-            for pem in party.certificates
-        }
-        self.client_context = self.create_tls_context(is_server=False)
-
-    def create_tls_context(self, is_server: bool) -> ssl.SSLContext:
-        context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER if is_server else ssl.PROTOCOL_TLS_CLIENT)
-        context.minimum_version = ssl.TLSVersion.TLSv1_3
-        context.check_hostname = False
-        context.verify_mode = ssl.CERT_REQUIRED
-        context.verify_flags = ssl.VERIFY_X509_PARTIAL_CHAIN
-        name = self.name
-        try:
-            context.load_cert_chain(self.credential.key_path, password=self.credential.password)
-            for certificate, name in self.names_by_certificate.items():
-                if is_server or name in self.agent_addresses:
-                    context.load_verify_locations(cadata=certificate)
-        except (OSError, ValueError) as error:
-            raise ConfigError(
-                f"a key or certificate of {name!r} is corrupt ({error}); restore it from a backup"
-            ) from error
-        return context
+        self.pinned_certificates = PinnedCertificates(identity, self.consortium)
 
     def describe_party_difference(self, submission: Submission, is_exact: bool) -> str:
         """Return why the consortium file does not have the run's parties, or an empty string.
@@ -121,9 +91,7 @@ class Settings(Member):
         self.node_names = self._select_nodes()
         self.is_primary = self.node_names[0] in (COORDINATOR, SILO) and not options.replica
         """Only one agent of a party decides by its policy and listens."""
-        self.server_context = None
         if isinstance(self.party, Server):
-            self.server_context = self.create_tls_context(is_server=True)
             check_slot_addresses(self.consortium, self.policy.max_concurrent_runs)
 
     def is_current(self) -> bool:

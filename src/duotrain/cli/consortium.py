@@ -181,7 +181,7 @@ def assemble_consortium(
         print(f"Wrote {output}. Every party must install this run table.")
     elif certificates and orchestrator and helper:
         certificates_by_name = _read_certificates(certificates)
-        table = _read_existing_table(output, set(certificates_by_name))
+        table, single_host = _read_existing_settings(output, set(certificates_by_name))
         consortium = Consortium(
             _pop_server(
                 "--orchestrator",
@@ -193,6 +193,7 @@ def assemble_consortium(
             _pop_server("--helper", helper, helper_standby, helper_public, certificates_by_name),
             tuple(Silo(name, pems) for name, pems in certificates_by_name.items()),
             _amend_table(table, run_id, release_step),
+            single_host,
         )
         consortium = _set_agent_addresses(consortium, orchestrator_agent, helper_agent)
         write_consortium(output, consortium)
@@ -258,16 +259,19 @@ def _set_agent_addresses(consortium: Consortium, *addresses: str | None) -> Cons
         msgspec.structs.replace(server, agent=parse_optional_address(address))
         for server, address in zip(consortium.servers, addresses, strict=True)
     )
-    return Consortium(orchestrator, helper, consortium.silos, consortium.run)
+    return Consortium(
+        orchestrator, helper, consortium.silos, consortium.run, consortium.single_host
+    )
 
 
-def _read_existing_table(path: Path, party_names: set[str]) -> RunTable:
-    """A run's parties are fixed, so a file with other parties is another run's.
+def _read_existing_settings(path: Path, party_names: set[str]) -> tuple[RunTable, bool]:
+    """Return the file's [run] table and `single_host`, unless it has other parties.
 
+    A run's parties are fixed, so such a file is another run's.
     Raise ConfigError for an invalid file, whose table may hold the run's approvals.
     """
     if not path.is_file() or not path.stat().st_size:
-        return RunTable()
+        return RunTable(), False
     try:
         existing = load_consortium(path)
     except ConfigError as error:
@@ -275,7 +279,7 @@ def _read_existing_table(path: Path, party_names: set[str]) -> RunTable:
             f"{error}. Replacing it would lose its [run] table, so correct it or move it away first"
         ) from error
     is_same_run = {party.name for party, _ in existing.iterate_parties()} == party_names
-    return existing.run if is_same_run else RunTable()
+    return (existing.run, existing.single_host) if is_same_run else (RunTable(), False)
 
 
 def _amend_table(table: RunTable, run_id: str | None, release_step: int | None) -> RunTable:

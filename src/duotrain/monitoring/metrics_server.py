@@ -11,7 +11,7 @@ from collections import Counter
 from collections.abc import Callable, Iterator
 from http import HTTPStatus
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
-from typing import TYPE_CHECKING, Protocol, get_args
+from typing import TYPE_CHECKING, Any, Protocol, get_args
 
 import msgspec
 from prometheus_client import CONTENT_TYPE_LATEST, CollectorRegistry, ProcessCollector
@@ -21,6 +21,7 @@ from prometheus_client.registry import Collector
 
 from duotrain.errors import ConfigError
 from duotrain.monitoring.status_files import NodeStatus, State
+from duotrain.net.listener import is_reserved_descriptor
 from duotrain.system.internal_errors import log_internal_error
 
 if TYPE_CHECKING:
@@ -130,6 +131,10 @@ def serve_metrics(
 
     class Server(ThreadingHTTPServer):
         address_family = socket.AF_INET6 if ":" in address.host else socket.AF_INET
+
+        def verify_request(self, request: Any, client_address: object) -> bool:
+            """Drop a client whose descriptor the node may need for its own files."""
+            return not is_reserved_descriptor(request)
 
         def handle_error(self, request: object, client_address: object) -> None:
             """The default prints the exception's message. A client may disconnect at any time."""

@@ -49,7 +49,7 @@ from duotrain.net.identities.pinned_certificates import PinnedCertificates
 from duotrain.net.listener import Listener
 from duotrain.net.probe import PROBE_TIMEOUT_SECONDS, LinkMeasurement, answer_probes, measure_link
 from duotrain.net.proxies.routing import Router
-from duotrain.net.sockets import bind_socket, configure_socket
+from duotrain.net.sockets import bind_socket, configure_socket, grow_receive_buffer
 from duotrain.net.tls import TlsContext
 from duotrain.net.uplink.access_link import AccessLink
 from duotrain.net.uplink.link_meter import LinkMeter
@@ -242,7 +242,8 @@ class Endpoint:
         context, label = self.certificates.client_context, f"{expected_name!r} at {path}"
         connection = self._create_connection(sock, context, label, path.tls_name)
         try:
-            await self._complete_handshake(connection, address, expected_name, is_probe)
+            with path.record_failure(sock):
+                await self._complete_handshake(connection, address, expected_name, is_probe)
         except ConnectionClosed as error:
             if path.tls_name and not connection.bytes_received:
                 raise NetworkError(
@@ -284,6 +285,7 @@ class Endpoint:
         peer_host: str,
     ) -> None:
         configure_socket(sock, peer_host)
+        grow_receive_buffer(sock, peer_host)
         context = self.certificates.get_server_context()
         # The label has no port, so that the retries of one peer give one distinct refusal.
         connection = self._create_connection(sock, context, f"a client at {peer_host}")
@@ -335,7 +337,7 @@ class Endpoint:
         der = connection.stream.session.get_peer_certificate()
         party = self.certificates.parties_by_certificate.get(der)
         if party is None:
-            # OpenSSL also accepts a certificate that a pinned CA certificate has signed.
+            # A reload has removed it during the handshake.
             raise ProtocolError("the certificate is unknown; the consortium file must list it")
         connection.peer_name, connection.peer_role = party
         self._peer_certificates[connection] = der

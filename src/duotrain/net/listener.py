@@ -15,6 +15,12 @@ RESERVED_FILE_COUNT = 16
 """Clients never get these descriptors, so the process can still open its own files."""
 
 
+def is_reserved_descriptor(sock: socket.socket) -> bool:
+    """A new descriptor is the lowest free one, so all below that of `sock` are in use."""
+    limit, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
+    return limit != resource.RLIM_INFINITY and sock.fileno() >= limit - RESERVED_FILE_COUNT
+
+
 class Listener:
     """Calls `start_connection(sock, peer_host)` for each client and runs the returned coroutine."""
 
@@ -47,10 +53,8 @@ class Listener:
             self._loop.add_reader(self._socket.fileno(), self._accept_clients)
 
     def _accept_client(self) -> tuple[socket.socket, Any]:
-        """A new descriptor is the lowest free one, so all below it are in use."""
         sock, peer_address = self._socket.accept()
-        limit, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
-        if limit != resource.RLIM_INFINITY and sock.fileno() >= limit - RESERVED_FILE_COUNT:
+        if is_reserved_descriptor(sock):
             sock.close()
             raise OSError(errno.EMFILE, "")
         return sock, peer_address

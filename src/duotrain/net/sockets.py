@@ -1,4 +1,4 @@
-"""Creates non-blocking TCP sockets. All socket options are set in `configure_socket`."""
+"""Creates non-blocking TCP sockets. This module sets all socket options."""
 
 import asyncio
 import contextlib
@@ -11,6 +11,8 @@ import socket
 import struct
 import termios
 import time
+import weakref
+from collections.abc import Iterator
 from pathlib import Path
 
 from duotrain.config.consortium import Address, is_loopback_host
@@ -48,14 +50,16 @@ def configure_socket(sock: socket.socket, peer_host: str) -> None:
             sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"reno")
     elif hasattr(socket, "TCP_CONGESTION"):
         _shorten_timeouts(sock)
-        _grow_receive_buffer(sock)
 
 
-def _grow_receive_buffer(sock: socket.socket) -> None:
+def grow_receive_buffer(sock: socket.socket, peer_host: str) -> None:
     """The default buffer stalls some of a run's first steps (journal/fixed-chain.md).
 
     Linux grows the buffer to fit SO_RCVLOWAT. Unlike SO_RCVBUF, that leaves autotuning on.
+    `sock` must be connected, or Linux 6.1 derives the SYN's window scale from that size.
     """
+    if is_loopback_host(peer_host) or not hasattr(socket, "TCP_CONGESTION"):
+        return
     with contextlib.suppress(OSError):
         for byte_count in INITIAL_RECEIVE_WINDOW_BYTES, 1:
             sock.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, byte_count)
@@ -121,17 +125,55 @@ def get_arrival_time(timestamp: bytes) -> float:
     return time.monotonic() - max(0.0, age_seconds)
 
 
-async def connect_socket(address: Address, description: str = "the node") -> socket.socket:
-    """Connect to the first IP address of `address` that answers. `description` is for errors."""
-    problem = "no IP address"
-    for family, socket_address in await _resolve_address(address):
+class AddressFailures:
+    """The order in which the IP addresses of one destination have failed."""
+
+    def __init__(self) -> None:
+        self.peer_hosts = weakref.WeakKeyDictionary[socket.socket, str]()
+        """The IP address of each socket. After a reset, `getpeername` fails."""
+        self._failure_times: dict[str, float] = {}
+
+    def get_failure_time(self, ip_address: str) -> float:
+        """Return the `time.monotonic` of the latest failure, or 0."""
+        return self._failure_times.get(ip_address, 0.0)
+
+    def add_failure(self, ip_address: str) -> None:
+        self._failure_times[ip_address] = time.monotonic()
+
+    @contextlib.contextmanager
+    def record_failure(self, sock: socket.socket) -> Iterator[None]:
+        """Count a NetworkError of the block against the peer of `sock`.
+
+        A frozen proxy, or one without a backend, still completes the TCP handshake.
+        """
+        try:
+            yield
+        except NetworkError:
+            self.add_failure(self.peer_hosts[sock])
+            raise
+
+
+async def connect_socket(
+    address: Address, description: str = "the node", failures: AddressFailures | None = None
+) -> socket.socket:
+    """Connect to the first IP address of `address` that answers. `description` is for errors.
+
+    An IP address comes later the more recently it has been added to `failures`.
+    """
+    problem, failures = "no IP address", failures or AddressFailures()
+    results = await _resolve_address(address)
+    results.sort(key=lambda result: failures.get_failure_time(result[1][0]))
+    for family, socket_address in results:
         try:
             async with asyncio.timeout(CONNECT_TIMEOUT_SECONDS):
-                return await _race_connections(family, socket_address)
+                sock = await _race_connections(family, socket_address)
+                failures.peer_hosts[sock] = socket_address[0]
+                return sock
         except TimeoutError:
             problem = f"no answer within {CONNECT_TIMEOUT_SECONDS} s"
         except OSError as error:
             problem = describe_os_error(error)
+        failures.add_failure(socket_address[0])
     raise NetworkError(
         f"cannot connect to {address}: {problem}; check that {description} is running and that "
         "firewalls allow the port"
@@ -186,6 +228,7 @@ async def _open_socket(family: int, socket_address: tuple[str, int]) -> socket.s
         if sock.getsockname() == sock.getpeername():
             # TCP simultaneous open: no listener, and the kernel chose the same port.
             raise OSError(errno.ECONNREFUSED, "")
+        grow_receive_buffer(sock, socket_address[0])
         cleanup.pop_all()
         return sock
 

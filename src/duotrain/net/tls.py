@@ -6,6 +6,7 @@ pyOpenSSL add copies. The calls that every message needs go through _records.c i
 (journal/transport.md).
 """
 
+import functools
 import mmap
 import os
 import struct
@@ -25,7 +26,7 @@ from duotrain.net.frames import Part
 # Plaintext bytes per socket call. A chunk stays in the L2 cache between the cipher and the kernel.
 CHUNK_BYTES = 256 * 1024
 _CIPHER_SUITE = b"TLS_AES_256_GCM_SHA384"
-_X509_PURPOSE_ANY = 7
+_X509_V_ERR_EE_KEY_TOO_SMALL = 66
 
 _binding: Any = Binding()
 _ffi, _lib = _binding.ffi, _binding.lib
@@ -53,15 +54,17 @@ class TlsContext:
         self.is_server = is_server
         self.handle = _ffi.gc(_lib.SSL_CTX_new(_lib.TLS_method()), _lib.SSL_CTX_free)
         self.input_buffer, self.input_address = _allocate_scratch(CHUNK_BYTES)
+        self._pinned_certificates: set[bytes] = set()
         verify_mode = _lib.SSL_VERIFY_PEER | _lib.SSL_VERIFY_FAIL_IF_NO_PEER_CERT
-        _lib.SSL_CTX_set_verify(self.handle, verify_mode, _ffi.NULL)
+        self._verify_callback = _ffi.callback(
+            "int (*)(int, X509_STORE_CTX *)",
+            functools.partial(_verify_peer, self._pinned_certificates),
+            error=0,
+        )
+        _lib.SSL_CTX_set_verify(self.handle, verify_mode, self._verify_callback)
         # Without resumption, every connection verifies the peer's certificate.
         _lib.SSL_CTX_set_options(self.handle, _lib.SSL_OP_NO_TICKET)
         _lib.SSL_CTX_set_session_cache_mode(self.handle, _lib.SSL_SESS_CACHE_OFF)
-        # The pin authorizes a certificate, whatever its issuer and its extended key usage.
-        store = _lib.SSL_CTX_get_cert_store(self.handle)
-        _lib.X509_STORE_set_flags(store, _lib.X509_V_FLAG_PARTIAL_CHAIN)
-        _lib.X509_STORE_set_purpose(store, _X509_PURPOSE_ANY)
         path = os.fsencode(key_path)
         if not (
             _lib.SSL_CTX_set_min_proto_version(self.handle, _lib.TLS1_3_VERSION)
@@ -77,9 +80,7 @@ class TlsContext:
 
     def trust_certificate(self, der: bytes, party_name: str) -> None:
         """Accept peers that present the certificate `der`."""
-        store = _lib.SSL_CTX_get_cert_store(self.handle)
-        if not _lib.X509_STORE_add_cert(store, _parse_certificate(der, party_name)):
-            raise _create_certificate_error(party_name)
+        self._pinned_certificates.add(_encode_certificate(_parse_certificate(der, party_name)))
 
 
 class TlsSession:
@@ -122,11 +123,7 @@ class TlsSession:
     def get_peer_certificate(self) -> bytes:
         """Return the DER certificate of the peer of a complete handshake."""
         certificate = _ffi.gc(_lib.SSL_get_peer_certificate(self._handle), _lib.X509_free)
-        sink = _ffi.gc(_lib.BIO_new(_lib.BIO_s_mem()), _lib.BIO_free)
-        _lib.i2d_X509_bio(sink, certificate)
-        pointer = _ffi.new("char **")
-        byte_count = _lib.BIO_get_mem_data(sink, pointer)
-        return bytes(_ffi.buffer(pointer[0], byte_count))
+        return _encode_certificate(certificate)
 
     def decrypt_into(self, parts: list[Part], offset: int) -> int:
         """Fill `parts` from byte `offset` on, as far as the input goes. Return the new offset."""
@@ -157,6 +154,34 @@ class TlsSession:
                 f"it reports that this party's certificate {_ALERT_PROBLEMS[code]}"
             )
         return ProtocolError(f"TLS failed ({text}); check that the peer is a duotrain node")
+
+
+def _verify_peer(pinned_certificates: set[bytes], _is_valid: int, store_context: Any) -> int:
+    """Return 1 if the peer's certificate is pinned and within its validity period.
+
+    The pin authorizes a certificate, whatever its issuer and its extensions, so this overrides
+    OpenSSL's verdicts. Its trust store is empty, so it accepts no certificate without this call.
+    """
+    certificate = _lib.X509_STORE_CTX_get0_cert(store_context)
+    if _lib.X509_STORE_CTX_get_error(store_context) == _X509_V_ERR_EE_KEY_TOO_SMALL:
+        return 0
+    error, now = _lib.X509_V_OK, datetime.now(UTC)
+    if _encode_certificate(certificate) not in pinned_certificates:
+        error = _lib.X509_V_ERR_UNABLE_TO_GET_ISSUER_CERT_LOCALLY
+    elif not (start := _convert_time(_lib.X509_getm_notBefore(certificate))) or now < start:
+        error = _lib.X509_V_ERR_CERT_NOT_YET_VALID
+    elif not (end := _convert_time(_lib.X509_getm_notAfter(certificate))) or now > end:
+        error = _lib.X509_V_ERR_CERT_HAS_EXPIRED
+    _lib.X509_STORE_CTX_set_error(store_context, error)
+    return int(error == _lib.X509_V_OK)
+
+
+def _encode_certificate(certificate: Any) -> bytes:
+    sink = _ffi.gc(_lib.BIO_new(_lib.BIO_s_mem()), _lib.BIO_free)
+    _lib.i2d_X509_bio(sink, certificate)
+    pointer = _ffi.new("char **")
+    byte_count = _lib.BIO_get_mem_data(sink, pointer)
+    return bytes(_ffi.buffer(pointer[0], byte_count))
 
 
 def _get_address(pointer: Any) -> int:
@@ -191,12 +216,26 @@ def _pop_error() -> tuple[int, str]:
 def read_expiry_time(der: bytes, party_name: str) -> datetime:
     """Return the end of a certificate's validity, without the memory of `cryptography.x509`."""
     certificate = _parse_certificate(der, party_name)
-    time = _lib.ASN1_TIME_to_generalizedtime(_lib.X509_getm_notAfter(certificate), _ffi.NULL)
-    if time == _ffi.NULL:
+    if (expiry_time := _convert_time(_lib.X509_getm_notAfter(certificate))) is None:
         raise _create_certificate_error(party_name)
+    return expiry_time
+
+
+def _convert_time(asn1_time: Any) -> datetime | None:
+    """Return None if `asn1_time` is malformed."""
+    time = _lib.ASN1_TIME_to_generalizedtime(asn1_time, _ffi.NULL)
+    if time == _ffi.NULL:
+        return None
     text = _ffi.string(_lib.ASN1_STRING_get0_data(_ffi.cast("ASN1_STRING *", time)))
     _lib.ASN1_GENERALIZEDTIME_free(time)
     return datetime.strptime(text[:14].decode(), "%Y%m%d%H%M%S").replace(tzinfo=UTC)
+
+
+def compute_name_hashes(der: bytes) -> tuple[int, int]:
+    """Return OpenSSL's hashes of a certificate's subject and issuer, whatever their encoding."""
+    certificate = _parse_certificate(der, "")
+    subject = _lib.X509_get_subject_name(certificate)
+    return _lib.X509_NAME_hash(subject), _lib.X509_NAME_hash(_lib.X509_get_issuer_name(certificate))
 
 
 def can_decrypt_key(pem: bytes, password: bytes) -> bool:

@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Iterator
 from datetime import UTC, datetime, timedelta
 
-from duotrain.config.consortium import decode_certificate
+from duotrain.config.consortium import Consortium, decode_certificate
 from duotrain.monitoring.monitor import Monitor
 from duotrain.net.identities.pinned_certificates import select_credential
 from duotrain.net.tls import read_expiry_time
@@ -24,11 +24,11 @@ def describe_expiry(party_name: str, expiry_time: datetime, now: datetime) -> st
     )
 
 
-def iterate_expiry_warnings(options: NodeOptions, now: datetime) -> Iterator[str]:
-    """Cover the certificate that this node presents, and the newest of each party it meets."""
-    consortium, own_name = options.consortium, options.identity.name
+def iterate_expiry_warnings(
+    consortium: Consortium, own_name: str, own_certificate: str, now: datetime
+) -> Iterator[str]:
+    """Cover the certificate that this process presents, and the newest of each party it meets."""
     is_silo = consortium.get_party(own_name)[1] == "silo"
-    own_certificate = select_credential(options.identity, consortium).certificate
     for party, role in consortium.iterate_parties():
         if party.name == own_name or not (is_silo and role == "silo"):
             pems = [own_certificate] if party.name == own_name else party.certificates
@@ -39,7 +39,9 @@ def iterate_expiry_warnings(options: NodeOptions, now: datetime) -> Iterator[str
 
 def schedule_expiry_warnings(options: NodeOptions, monitor: Monitor) -> None:
     """Record the warnings now, and again every WARNING_INTERVAL_SECONDS."""
-    for reason in iterate_expiry_warnings(options, datetime.now(UTC)):
+    consortium, name, now = options.consortium, options.identity.name, datetime.now(UTC)
+    certificate = select_credential(options.identity, consortium).certificate
+    for reason in iterate_expiry_warnings(consortium, name, certificate, now):
         monitor.record_event("warning", reason=reason)
     loop = asyncio.get_running_loop()
     loop.call_later(

@@ -9,6 +9,7 @@ import pytest
 from duotrain.agent import channel
 from duotrain.net.errors import ConnectionClosed
 from duotrain.system.exit_status import EXIT_TRANSIENT_FAILURE
+from support.agent_channels import connect_channels
 from support.agent_harness import ALPHA, create_agent_consortium
 from support.cluster_harness import TIMEOUT_SECONDS, run_cli, wait_until
 
@@ -40,20 +41,17 @@ def test_commands_and_log_show_a_lost_connection_and_its_return(agents):
 
 
 def test_message_to_a_peer_that_reads_nothing_times_out(agents, monkeypatch):
-    monkeypatch.setattr(channel, "TIMEOUT_SECONDS", 0.01)
-
-    async def send_large_message(sock):
-        streams = await asyncio.open_connection(sock=sock)
-        sender = channel.Channel(agents.load_settings(ALPHA), *streams)
+    async def send_large_message():
+        sender, receiver = await connect_channels(*map(agents.load_settings, (ALPHA, "north")))
+        monkeypatch.setattr(channel, "TIMEOUT_SECONDS", 0.01)
         with pytest.raises(ConnectionClosed, match="no answer"):
             await asyncio.wait_for(
                 sender.send_message(channel.Inventory(bytes(2**23))), TIMEOUT_SECONDS
             )
-        streams[1].transport.abort()
+        sender._socket._writer.transport.abort()
+        receiver.close()
 
-    sock, peer_sock = socket.socketpair()
-    with peer_sock:
-        asyncio.run(send_large_message(sock))
+    asyncio.run(send_large_message())
 
 
 @pytest.mark.cluster

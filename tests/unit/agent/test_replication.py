@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import socket
 
 import pytest
 
@@ -19,6 +18,7 @@ from duotrain.agent.statements import (
 from duotrain.agent.store import StatementStore
 from duotrain.agent.submitter import create_submission
 from duotrain.net.errors import ProxyRefused
+from support.agent_channels import connect_channels
 from support.agent_harness import ALPHA, BETA, GAMMA, SERVERS
 from support.agent_statements import PARTIES, publish_approvals, publish_statement
 
@@ -97,13 +97,9 @@ def test_recovering_server_does_not_count_old_submissions(files, monkeypatch):
 
 @contextlib.asynccontextmanager
 async def open_channel_pair(files):
-    member = files.load_settings(ALPHA)
-    streams = [await asyncio.open_connection(sock=sock) for sock in socket.socketpair()]
-    try:
-        yield [channel.Channel(member, *pair) for pair in streams]
-    finally:
-        for _, writer in streams:
-            writer.close()
+    channels = await connect_channels(files.load_settings(ALPHA), files.load_settings("north"))
+    with contextlib.closing(channels[0]), contextlib.closing(channels[1]):
+        yield channels
 
 
 def test_inventory_is_not_limited_by_one_line(files, store, monkeypatch):
@@ -125,7 +121,7 @@ def test_slow_message_does_not_time_out_while_it_progresses(files):
         loop, reader, now = asyncio.get_running_loop(), asyncio.StreamReader(), 0.0
         loop.time = lambda: now
         async with open_channel_pair(files) as (receiver, _):
-            receiver._reader = reader
+            receiver._socket.receive_chunk = lambda: reader.read(1)
             task = asyncio.create_task(receiver.receive_message())
             for byte in b'{"type":"SubmitReply"}\n':
                 for _ in range(5):

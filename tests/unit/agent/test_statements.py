@@ -33,6 +33,7 @@ from duotrain.agent.statements import (
 from duotrain.agent.store import MAX_PROPOSALS_PER_HOUR, StatementStore
 from duotrain.agent.submitter import create_submission, create_submissions
 from duotrain.agent.sweep import expand_sweep, parse_set_options
+from duotrain.agent.tls_socket import open_tls_socket
 from duotrain.config.consortium import Address
 from duotrain.config.run_table import RunTable
 from duotrain.errors import ConfigError
@@ -247,13 +248,13 @@ def test_reload_closes_a_connection_whose_handshake_is_open(files, monkeypatch):
         address, task = listener.getsockname(), asyncio.create_task(replicator._accept_clients())
         reader, writer = await asyncio.open_connection(*address)
         # Connections are accepted in order, so this handshake shows that the first one was.
-        _, later_writer = await asyncio.open_connection(*address, ssl=alpha.client_context)
+        context = alpha.pinned_certificates.client_context
+        later_socket = await open_tls_socket(socket.create_connection(address), context)
         task.cancel()
         await asyncio.wait([task])
-        await writer.start_tls(alpha.client_context)
         assert await asyncio.wait_for(reader.read(), TIMEOUT_SECONDS) == b""
         writer.close()
-        later_writer.close()
+        later_socket.close()
 
     with socket.create_server(("127.0.0.1", 0)) as listener:
         asyncio.run(connect_during_reload(listener))

@@ -203,3 +203,14 @@ def test_error_in_a_request_prints_no_message(
     output = capsys.readouterr().err
     assert "protected-value" not in output
     assert [line.split()[1] for line in output.splitlines()] == expected_types
+
+
+def test_metrics_client_is_dropped_close_to_the_limit_on_open_files(tmp_path, monkeypatch):
+    def request_health(monitor):
+        assert send_request(address, "/health")[0] == 200
+        monkeypatch.setattr("duotrain.net.listener.RESERVED_FILE_COUNT", 2**62)
+        with pytest.raises(ConnectionError):
+            send_request(address, "/health")
+
+    with reserve_addresses(1) as (address,):
+        run_with_monitor(tmp_path, request_health, address)

@@ -1,11 +1,16 @@
 """Certificates that a party's own CA has issued."""
 
+import base64
+from datetime import UTC, datetime, timedelta
+
 import msgspec
 import pytest
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes
 from cryptography.hazmat.primitives.serialization import Encoding, pkcs7
 
 from duotrain.cli.main import run_command
-from duotrain.config.consortium import Silo, load_consortium
+from duotrain.config.consortium import Silo, load_consortium, write_consortium
 from duotrain.net.errors import NetworkError
 from duotrain.net.identities import certificates
 from duotrain.net.identities.certificates import parse_leaf_certificate
@@ -60,7 +65,10 @@ def test_leaf_is_found_in_every_encoding_and_order(tmp_path):
         b"Bag Attributes\r\n" + encode_chain(chain[::-1]).replace(b"\n", b"\r\n"),
         chain[0].public_bytes(Encoding.DER),
         pkcs7.serialize_certificates(chain, Encoding.DER),
-        pkcs7.serialize_certificates(chain, Encoding.PEM),
+        pem := pkcs7.serialize_certificates(chain, Encoding.PEM),
+        pem.replace(b" PKCS7-", b" CERTIFICATE-").replace(b"\n", b"\r\n"),
+        pem.replace(b" PKCS7-", b" CMS-"),
+        base64.encodebytes(pkcs7.serialize_certificates(chain, Encoding.DER)),
     ):
         assert parse_leaf_certificate(content, tmp_path).encode() == encode_chain(chain[:1])
 
@@ -107,5 +115,59 @@ def test_unusable_certificate_is_not_installed(tmp_path, capsys):
         assert load_identity(directory) == original
     pem = encode_chain([issue_certificate()]).decode()
     path.write_text(pem, encoding="utf-16", newline="\r\n")
+    key_path.write_text(encode_key(key).decode(), encoding="utf-16", newline="\r\n")
     assert run_keygen(directory, "--certificate", path, "--key", key_path) == 0
     assert load_identity(directory).certificate == pem
+
+
+def install_certificate(network, name, subject, extensions=(), replacement=(b"", b"")):
+    """Install a certificate of the CA `O=Credit Exemple`, with `replacement` made in its DER."""
+    key, now, directory = create_key("ec"), datetime.now(UTC), network.directory / name
+    names = map(x509.Name.from_rfc4514_string, ("O=Credit Exemple", subject))
+    validity = now - timedelta(days=1), now + timedelta(days=90)
+    builder = x509.CertificateBuilder(*names, key.public_key(), 1, *validity)
+    for extension in extensions:
+        builder = builder.add_extension(extension, critical=True)
+    der = builder.sign(create_key("ec"), hashes.SHA256()).public_bytes(Encoding.DER)
+    (path := directory.with_suffix(".crt")).write_bytes(der.replace(*replacement))
+    (key_path := directory.with_suffix(".key")).write_bytes(encode_key(key))
+    assert run_keygen(directory, "--certificate", path, "--key", key_path) == 0
+    network.identities[name] = load_identity(directory)
+
+
+@run_on_network
+async def test_certificate_with_the_subject_of_its_ca_affects_no_other_party(network):
+    install_certificate(network, "helper", "O=Credit Exemple")
+    install_certificate(network, "bank", "O=bank")
+    address = await network.listen()
+    for name in "helper", "bank":
+        await network.create_endpoint(name)._open_connection(address, "orchestrator", True)
+
+
+@run_on_network
+async def test_certificate_with_an_unknown_critical_extension_connects(network):
+    oid = x509.ObjectIdentifier("1.3.6.1.4.1.311.21.10")
+    for name in "orchestrator", "bank":
+        install_certificate(network, name, f"O={name}", [x509.UnrecognizedExtension(oid, b"0\0")])
+    address = await network.listen()
+    await network.create_endpoint("bank")._open_connection(address, "orchestrator", True)
+
+
+@pytest.mark.parametrize("subject", ["O=bank", "CN=bank,O=Credit Exemple"])
+@run_on_network
+async def test_certificate_with_a_latin_1_name_connects(network, subject):
+    replacement = b"\x0c\x0eCredit", b"\x14\x0eCr\xe9dit"  # From UTF8String to TeletexString.
+    install_certificate(network, "bank", subject, replacement=replacement)
+    assert (await network.create_pair())[1].peer_name == "bank"
+
+
+def test_consortium_keeps_single_host(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    assert [run_keygen(tmp_path / name) for name in "abc"] == [0] * 3
+    paths = [f"{name}/certificate.pem" for name in "abc"]
+    command = ["consortium", *paths, "--orchestrator", "a=a:1,a:2", "--helper", "b=b:1,b:2"]
+    assert run_command(command) == 0
+    path = tmp_path / "consortium.toml"
+    write_consortium(path, msgspec.structs.replace(load_consortium(path), single_host=True))
+    assert run_command(command) == 0
+    assert load_consortium(path).single_host

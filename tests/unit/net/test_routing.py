@@ -3,6 +3,7 @@
 import asyncio
 import base64
 import contextlib
+import socket
 import subprocess
 from urllib.parse import quote
 
@@ -15,12 +16,14 @@ from duotrain.config.consortium import Address, Server, parse_address
 from duotrain.errors import ConfigError
 from duotrain.launcher.ports import reserve_addresses
 from duotrain.net import endpoint as endpoint_module
+from duotrain.net import sockets
 from duotrain.net.errors import NetworkError, ProxyError, ProxyRefused
 from duotrain.net.identities.identity import generate_identity
 from duotrain.net.proxies import http_proxy
 from duotrain.net.proxies.haproxy import generate_haproxy_config
 from duotrain.net.proxies.http_proxy import HttpProxy, load_http_proxy
 from duotrain.net.proxies.routing import Router, get_tls_name
+from duotrain.net.sockets import AddressFailures
 from support.proxy_harness import (
     PROXY_PASSWORD,
     PROXY_USER_NAME,
@@ -241,14 +244,15 @@ async def test_unusual_response_is_named(network, monkeypatch, response, expecte
     monkeypatch.setattr(http_proxy, "RESPONSE_TIMEOUT_SECONDS", 60 if response else 0.1)
     address, _ = await start_scripted_proxy(network, response)
     with pytest.raises(NetworkError, match=expected):
-        await HttpProxy(address, "", ()).open_tunnel(Address("localhost", 1))
+        await HttpProxy(address, "", ()).open_tunnel(Address("localhost", 1), AddressFailures())
 
 
 @run_on_network
 async def test_request_names_the_destination_and_skips_interim_responses(network):
     response = b"HTTP/1.1 100 Continue\r\n\r\nHTTP/1.1 200 OK\r\nVia: a\r\n\r\n"
     address, requests = await start_scripted_proxy(network, response)
-    (await HttpProxy(address, "YTpi", ()).open_tunnel(Address("::1", 443))).close()
+    proxy = HttpProxy(address, "YTpi", ())
+    (await proxy.open_tunnel(Address("::1", 443), AddressFailures())).close()
     assert requests[0].startswith(b"CONNECT [::1]:443 HTTP/1.1\r\nHost: [::1]:443\r\n")
     assert b"\r\nProxy-Authorization: Basic YTpi\r\n" in requests[0]
 
@@ -271,3 +275,35 @@ async def test_node_reports_a_refusal_once_and_retries_slowly(network, monkeypat
     assert delays == [endpoint_module.PROXY_REFUSAL_BACKOFF_SECONDS] * 3
     (reason,) = network.refusals["bank"]
     assert "refused CONNECT" in reason
+
+
+async def resolve_to_broken_proxy_first(network, monkeypatch, address):
+    """Give every host name two IP addresses, of which the first closes each connection."""
+    server = await asyncio.start_server(lambda _, writer: writer.close(), "127.0.0.2", 0)
+    network.cleanup.callback(server.close)
+
+    async def resolve_address(_):
+        return [(socket.AF_INET, server.sockets[0].getsockname()), (socket.AF_INET, tuple(address))]
+
+    monkeypatch.setattr(sockets, "_resolve_address", resolve_address)
+
+
+@run_on_network
+async def test_second_ip_address_is_used_after_a_failed_handshake(network, monkeypatch):
+    address = await network.listen()
+    await resolve_to_broken_proxy_first(network, monkeypatch, address)
+    endpoint, public_address = network.create_endpoint("bank"), Address("two.invalid", address.port)
+    with pytest.raises(NetworkError):
+        await endpoint._open_connection(public_address, "orchestrator", is_probe=True)
+    for _ in range(2):
+        await endpoint._open_connection(public_address, "orchestrator", is_probe=True)
+
+
+@run_on_network
+async def test_second_http_proxy_is_used_after_a_failed_tunnel(network, monkeypatch):
+    address, _ = await start_scripted_proxy(network, b"HTTP/1.1 200 OK\r\n\r\n")
+    await resolve_to_broken_proxy_first(network, monkeypatch, address)
+    proxy, failures = HttpProxy(address, "", ()), AddressFailures()
+    with pytest.raises(NetworkError, match="cannot connect"):
+        await proxy.open_tunnel(Address("localhost", 1), failures)
+    (await proxy.open_tunnel(Address("localhost", 1), failures)).close()

@@ -147,3 +147,20 @@ def test_only_bbr_gets_a_shorter_retransmission_timeout(algorithm):
         microseconds = sock.getsockopt(socket.IPPROTO_TCP, sockets._TCP_RTO_MIN_US)
     assert default_microseconds == 200_000
     assert (40_000 < microseconds < 60_000) if algorithm == b"bbr" else (microseconds == 200_000)
+
+
+@run_on_network
+async def test_receive_buffer_grows_only_after_the_syn(network, monkeypatch):
+    """Linux 6.1 derives the window scale from an earlier SO_RCVLOWAT."""
+    address, states = await network.listen(), []
+
+    def set_option(sock, level, option, value):
+        if (level, option) == (socket.SOL_SOCKET, socket.SO_RCVLOWAT):
+            states.append(sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1)[0])
+
+    monkeypatch.setattr(sockets, "is_loopback_host", lambda _: False)
+    monkeypatch.setattr(socket.socket, "setsockopt", set_option)
+    await network.connect(address)
+    tcp_close_state = 7
+    assert len(states) >= 4
+    assert tcp_close_state not in states

@@ -1,7 +1,9 @@
 """Creates and inspects certificates and signing requests. Nodes do not import this module."""
 
+import base64
 import codecs
 import contextlib
+import re
 import secrets
 from dataclasses import dataclass
 from datetime import UTC, datetime, timedelta
@@ -16,12 +18,14 @@ from cryptography.hazmat.primitives.serialization import pkcs7
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from duotrain.errors import ConfigError
+from duotrain.net.tls import compute_name_hashes
 
 _CLOCK_SKEW_MARGIN = timedelta(days=1)
 MAX_CHAIN_BYTES = 65536
 MIN_RSA_BITS = 2048
 _TLS_CURVES = (ec.SECP256R1, ec.SECP384R1, ec.SECP521R1)
 _USAGES = x509.ExtendedKeyUsage([ExtendedKeyUsageOID.CLIENT_AUTH, ExtendedKeyUsageOID.SERVER_AUTH])
+_PEM_BODY_PATTERN = re.compile(rb"-----BEGIN [^-]+-----([^-]+)-----END ")
 _NOT_A_CERTIFICATE = (
     "not a duotrain certificate; use the certificate.pem that `duotrain keygen` made, or a "
     "CA's certificate in PEM, DER or PKCS #7 format"
@@ -43,8 +47,8 @@ class CertificateInfo:
 def create_key_and_certificate(name: str, validity: timedelta) -> tuple[PrivateKey, str]:
     """Return a P-256 private key and its self-signed certificate in PEM format.
 
-    The certificate cannot sign others and names no host. Its common name is random, because
-    OpenSSL finds a pinned certificate by its subject and a party may have several.
+    The certificate cannot sign others and names no host. Its common name is random, so that a
+    party's certificates have distinct subjects.
     """
     key = ec.generate_private_key(ec.SECP256R1())
     subject = _create_subject(name)
@@ -79,7 +83,7 @@ def encode_private_key(key: PrivateKey, password: bytes | None) -> bytes:
 def read_private_key(path: Path, password: bytes | None) -> PrivateKey:
     """Read a PEM private key of a type that TLS 1.3 supports."""
     try:
-        key = serialization.load_pem_private_key(path.read_bytes(), password)
+        key = serialization.load_pem_private_key(convert_utf16(path.read_bytes()), password)
     except (ValueError, TypeError, UnsupportedAlgorithm):
         raise ConfigError(f"{path} holds no usable private key; pass one in PEM format") from None
     if isinstance(key, rsa.RSAPrivateKey) and key.key_size >= MIN_RSA_BITS:
@@ -104,8 +108,12 @@ def parse_leaf_certificate(content: bytes, path: Path) -> str:
     chain = set(_parse_chain(content))
     if not chain:
         raise ConfigError(f"{path}: {_NOT_A_CERTIFICATE}")
-    issuers = {item.issuer for item in chain if item.issuer != item.subject}
-    leaves = [item for item in chain if item.subject not in issuers]
+    # `cryptography` cannot decode a name with Latin-1 text in a TeletexString.
+    names = {
+        item: compute_name_hashes(item.public_bytes(serialization.Encoding.DER)) for item in chain
+    }
+    issuers = {issuer for subject, issuer in names.values() if issuer != subject}
+    leaves = [item for item, (subject, _) in names.items() if subject not in issuers]
     if len(leaves) != 1:
         raise ConfigError(f"{path} holds {len(leaves)} leaf certificates; use one file for each")
     return _encode_certificate(leaves[0])
@@ -133,19 +141,28 @@ def matches_private_key(pem: str, key: PrivateKey) -> bool:
 
 
 def inspect_certificate(pem: str) -> CertificateInfo:
-    """Parse one PEM certificate. Its `name` is empty if the subject has neither attribute."""
+    """Parse one PEM certificate. Its `name` is empty if the subject has no decodable one."""
     try:
         certificate = x509.load_pem_x509_certificate(pem.encode())
-        get_attributes = certificate.subject.get_attributes_for_oid
-        names = get_attributes(NameOID.ORGANIZATION_NAME) or get_attributes(NameOID.COMMON_NAME)
     except ValueError as error:
         raise ConfigError(_NOT_A_CERTIFICATE) from error
+    try:
+        get_attributes = certificate.subject.get_attributes_for_oid
+        names = get_attributes(NameOID.ORGANIZATION_NAME) or get_attributes(NameOID.COMMON_NAME)
+    except ValueError:
+        names = []
     return CertificateInfo(
         name=str(names[0].value) if names else "",
         not_before=certificate.not_valid_before_utc,
         not_after=certificate.not_valid_after_utc,
         fingerprint=certificate.fingerprint(hashes.SHA256()).hex(),
     )
+
+
+def convert_utf16(content: bytes) -> bytes:
+    """Return `content` in UTF-8 if it is UTF-16 text, as from PowerShell's `>`."""
+    is_utf16 = content.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE))
+    return content.decode("utf-16", "replace").encode() if is_utf16 else content
 
 
 def _create_subject(name: str) -> x509.Name:
@@ -162,15 +179,19 @@ def _encode_certificate(certificate: x509.Certificate) -> str:
 
 
 def _parse_chain(content: bytes) -> list[x509.Certificate]:
-    if content.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE)):  # From PowerShell's `>`.
-        content = content.decode("utf-16", "replace").encode()
-    for parse in (
-        x509.load_pem_x509_certificates,
-        pkcs7.load_pem_pkcs7_certificates,
-        pkcs7.load_der_pkcs7_certificates,
-    ):
-        with contextlib.suppress(ValueError, UnsupportedAlgorithm):
-            return parse(content)
+    """PEM labels are ignored, because a Windows CA labels its PKCS #7 chain `CERTIFICATE`."""
+    if chain := _parse_der(content):
+        return chain
+    text = convert_utf16(content)
+    for body in _PEM_BODY_PATTERN.findall(text) or [text]:
+        with contextlib.suppress(ValueError):
+            chain += _parse_der(base64.b64decode(body))
+    return chain
+
+
+def _parse_der(content: bytes) -> list[x509.Certificate]:
     with contextlib.suppress(ValueError):
         return [x509.load_der_x509_certificate(content)]
+    with contextlib.suppress(ValueError, UnsupportedAlgorithm):
+        return pkcs7.load_der_pkcs7_certificates(content)
     return []

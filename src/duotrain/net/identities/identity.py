@@ -181,7 +181,8 @@ def install_certificate(
     certificates.check_validity_period(certificate, certificate_path)
     passwords = {item.key_path: item.password for item in identity.credentials}
     if key_path:
-        passwords = {key_path: _find_password(identity, key_path, key_path.read_bytes())}
+        content = certificates.convert_utf16(key_path.read_bytes())
+        passwords = {key_path: _find_password(identity, key_path, content)}
     for path, password in passwords.items():
         key = certificates.read_private_key(path, password)
         if certificates.matches_private_key(certificate, key):

@@ -13,7 +13,7 @@ from urllib.parse import unquote_to_bytes, urlsplit
 from duotrain.config.consortium import Address, encode_host, is_loopback_host
 from duotrain.errors import ConfigError
 from duotrain.net.errors import NetworkError, ProxyError, ProxyRefused
-from duotrain.net.sockets import connect_socket, describe_os_error
+from duotrain.net.sockets import AddressFailures, connect_socket, describe_os_error
 
 DIRECT_ENVIRONMENT = {"https_proxy": "", "HTTPS_PROXY": ""}
 """Environment variables with which a process uses no proxy."""
@@ -54,13 +54,13 @@ class HttpProxy:
             for entry in self.exclusions
         )
 
-    async def open_tunnel(self, destination: Address) -> socket.socket:
+    async def open_tunnel(self, destination: Address, failures: AddressFailures) -> socket.socket:
         """Return a socket whose bytes reach `destination`. The proxy resolves its name."""
         try:
-            sock = await connect_socket(self.address, "the proxy")
+            sock = await connect_socket(self.address, "the proxy", failures)
         except NetworkError as error:
             raise ProxyError(f"{_PREFIX} is unreachable: {error}") from error
-        with contextlib.ExitStack() as cleanup:
+        with contextlib.ExitStack() as cleanup, failures.record_failure(sock):
             cleanup.enter_context(sock)
             try:
                 async with asyncio.timeout(RESPONSE_TIMEOUT_SECONDS):
@@ -76,10 +76,11 @@ class HttpProxy:
                 if status < 500 or status == 501:
                     raise ProxyRefused(self._describe_refusal(destination, status, header_fields))
                 problem = f"status {status}"
-        raise NetworkError(
-            f"{_PREFIX} ({self.address}) cannot connect to {destination}: {problem}; check that "
-            "the server is running and that the proxy can reach it, or add the host to NO_PROXY"
-        )
+            raise NetworkError(
+                f"{_PREFIX} ({self.address}) cannot connect to {destination}: {problem}; check "
+                "that the server is running and that the proxy can reach it, or add the host to "
+                "NO_PROXY"
+            )
 
     async def _request_tunnel(self, sock: socket.socket, destination: Address) -> tuple[int, bytes]:
         """Return the response's status code and header fields.

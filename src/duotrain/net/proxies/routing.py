@@ -6,6 +6,8 @@ terminates TLS, so neither is trusted. Only silos use them, because a proxy's de
 every round between the servers (journal/proxies.md).
 """
 
+import contextlib
+import functools
 import hashlib
 import ipaddress
 import socket
@@ -13,7 +15,7 @@ from typing import NamedTuple
 
 from duotrain.config.consortium import Address, Consortium, encode_host
 from duotrain.net.proxies.http_proxy import HttpProxy, load_http_proxy
-from duotrain.net.sockets import connect_socket
+from duotrain.net.sockets import AddressFailures, connect_socket
 
 _PLACEHOLDER_DOMAIN = "duotrain.invalid"
 
@@ -45,11 +47,21 @@ class NetworkPath(NamedTuple):
 
     async def open_socket(self) -> socket.socket:
         """Return a socket whose bytes reach `destination`."""
+        failures = _get_address_failures(self)
         if self.http_proxy is not None:
-            return await self.http_proxy.open_tunnel(self.destination)
-        return await connect_socket(
-            self.destination, "the server's routing proxy" if self.routing_proxy else "the node"
-        )
+            return await self.http_proxy.open_tunnel(self.destination, failures)
+        description = "the server's routing proxy" if self.routing_proxy else "the node"
+        return await connect_socket(self.destination, description, failures)
+
+    def record_failure(self, sock: socket.socket) -> contextlib.AbstractContextManager[None]:
+        """After a NetworkError in the block, `open_socket` prefers another IP address."""
+        return _get_address_failures(self).record_failure(sock)
+
+
+@functools.cache
+def _get_address_failures(path: NetworkPath) -> AddressFailures:
+    """One per path, so that a lost process does not move its neighbors to another proxy."""
+    return AddressFailures()
 
 
 class Router:
