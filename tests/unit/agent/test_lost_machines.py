@@ -1,0 +1,36 @@
+"""Runs whose bank has lost one machine, or has left."""
+
+import pytest
+
+from duotrain.agent.approver import Approver
+from duotrain.agent.executor import Executor
+from duotrain.agent.run_files import RunnerResult, get_run_files, write_json_file
+from duotrain.agent.statements import Amendment, Assignment
+from support.agent_harness import ALPHA, BETA, GAMMA
+from support.agent_statements import PARTIES, publish_approvals, publish_statement, submit_run
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no agent knows of the other replica")
+def test_failure_of_replica_zero_leaves_the_run_to_the_other_replica(files, store):
+    """A healthy replica 1 publishes no statement, so this is all that the agents see of it."""
+    run_id = submit_run(files, store)
+    publish_approvals(files, store, run_id, run_id)
+    assignment = Assignment(party="north", run_id=run_id, revision=0, slot=0, sequence=1)
+    publish_statement(files, store, assignment)
+    (result_path := get_run_files(files.directory, run_id).result_path).parent.mkdir(parents=True)
+    write_json_file(result_path, RunnerResult(0, "failed", 10, "the table is missing"))
+    settings = files.load_settings(ALPHA, replica=0)
+    executor = Executor(settings, store, Approver(settings, store))
+    executor._report_result(store.index.find_run(run_id))
+    assert store.index.find_run(run_id).state == "training"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="every party of the run must approve")
+def test_remaining_parties_amend_a_run_after_a_bank_has_left(files, store):
+    files.write_consortium([ALPHA, BETA, GAMMA])
+    run_id = submit_run(files, store)
+    publish_approvals(files, store, run_id, run_id, (*PARTIES, GAMMA))
+    files.write_consortium([ALPHA, BETA])
+    amendment = Amendment(party=ALPHA, run_id=run_id, release_step=10)
+    publish_approvals(files, store, run_id, publish_statement(files, store, amendment))
+    assert store.index.find_run(run_id).table.release_step == 10
