@@ -7,6 +7,7 @@
 **Cause.** The bank read the file without comparing it with the copy in `release.v1`.
 
 **Fix.** It refuses to verify unless its model and result files are those that it received.
+An agent treats such a file as a missing result, so `runs` omits it and names the fetch.
 
 **Cost.** None.
 

@@ -33,6 +33,7 @@ from duotrain.agent.slots import SILO, STANDBY
 from duotrain.agent.statements import Outcome, OutcomeState, sanitize_text
 from duotrain.agent.store import StatementStore
 from duotrain.errors import DuotrainError
+from duotrain.silo.state_files.release_store import read_intact_result
 from duotrain.storage.atomic_file import PRIVATE_DIRECTORY_MODE, create_directory
 
 FINISH_TIMEOUT_SECONDS = 20.0
@@ -212,7 +213,7 @@ class Executor:
 
     def _read_model_result(self, run: Run) -> dict[str, Any]:
         """Return this bank's result.json if it is that of the run's final release, or else {}."""
-        result = read_node_result((files := self._get_files(run.id)).path / SILO)
+        result = read_intact_result((files := self._get_files(run.id)).path / SILO)
         is_released = result.get("steps") in list_released_steps(run, files, self._settings.name)
         return result if is_released else {}
 

@@ -10,13 +10,13 @@ from duotrain.agent.run_files import (
     get_run_files,
     is_locked,
     read_json_file,
-    read_node_result,
 )
 from duotrain.agent.runs import OPEN_STATES, Run, RunState
 from duotrain.agent.slots import SILO
 from duotrain.agent.statements import Amendment, Rewind
 from duotrain.errors import ConfigError
 from duotrain.monitoring.status_files import read_node_status
+from duotrain.silo.state_files.release_store import read_intact_result
 
 RUN_LIST_FILE_NAME = "runs.json"
 AGENT_LOCK_FILE_NAME = "agent.lock"
@@ -137,7 +137,7 @@ def read_run_list(state_directory: Path) -> RunList:
                 # Another party's outcome may have stopped the runner before it stored this cause.
                 info.reason = status.detail
         if info.state == "finished" and directory.name == SILO and not info.verified_run_id:
-            result = read_node_result(directory)
+            result = read_intact_result(directory)
             if result.get("steps") in run_list.released_steps.get(info.id, [info.committed_step]):
                 info.model_digest = result.get("model_digest")
                 info.validation = result.get("validation") or {}

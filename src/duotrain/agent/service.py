@@ -14,7 +14,7 @@ from duotrain.agent.approver import Approver
 from duotrain.agent.control import DecisionRequest, serve_decisions
 from duotrain.agent.executor import Executor
 from duotrain.agent.replication import Replicator
-from duotrain.agent.run_files import acquire_lock, get_run_files, read_node_result
+from duotrain.agent.run_files import acquire_lock, get_run_files
 from duotrain.agent.run_list import (
     AGENT_LOCK_FILE_NAME,
     ARRIVAL_TIMEOUT_SECONDS,
@@ -31,6 +31,7 @@ from duotrain.agent.submitter import confirm_statements
 from duotrain.errors import ConfigError, DuotrainError, StorageError
 from duotrain.monitoring.status_files import write_atomically
 from duotrain.runtime.certificate_expiry import WARNING_INTERVAL_SECONDS, iterate_expiry_warnings
+from duotrain.silo.state_files.release_store import read_intact_result
 from duotrain.storage.atomic_file import PRIVATE_DIRECTORY_MODE, PRIVATE_MODE, create_directory
 from duotrain.storage.file_locks import check_lock_support
 from duotrain.system.internal_errors import get_first_error
@@ -159,7 +160,7 @@ class Agent:
             if run.state == "finished":
                 steps = released_steps[run.id] = list_released_steps(run, files, settings.name)
                 if run.has_fetch:  # Only a silo that lacks the model takes part in it.
-                    lacks_model = read_node_result(files.path / SILO).get("steps") not in steps
+                    lacks_model = read_intact_result(files.path / SILO).get("steps") not in steps
                     is_due = run.is_fetching and lacks_model and not files.read_result(run.revision)
                     is_running = settings.role == "silo" and (is_running or is_due)
                 if is_running:

@@ -26,6 +26,7 @@ from duotrain.agent.statements import (
 )
 from duotrain.cli.submissions import print_runs
 from duotrain.errors import ConfigError, DuotrainError
+from duotrain.silo.state_files.release_store import ReleaseStore
 from support.agent_harness import ALPHA, BETA
 from support.agent_statements import PARTIES, publish_approvals, publish_statement, submit_run
 
@@ -113,6 +114,18 @@ def test_fetch_holds_a_slot_and_cannot_fail_the_run(files, store):
     assert (info.state, info.model_digest) == ("finished", "digest of step 20")
     publish_outcomes(files, store, run_id, [ALPHA], revision=1)
     assert not get_slot_holders(store.index.list_runs())
+
+
+def test_result_that_differs_from_the_release_file_is_not_shown(files, store):
+    run_id = start_run(files, store)
+    publish_outcomes(files, store, run_id, PARTIES)
+    directory = get_run_files(files.directory, run_id).path / "silo"
+    ReleaseStore(directory).write_trial_result(b"export", 20, {"loss": 0.25})
+    assert list_runs(files, store)[0].validation == {"loss": 0.25}
+    path = directory / "result.json"
+    path.write_text(path.read_text().replace("0.25", "0.35"))
+    (info,) = list_runs(files, store)
+    assert (info.validation, "lacks the result" in info.reason) == ({}, True)
 
 
 def test_earlier_export_is_not_shown_as_the_model(files, store):

@@ -204,6 +204,13 @@ def read_export_hash(state_directory: Path) -> bytes:
     return _read_content(state_directory).export_hash
 
 
+def read_intact_result(state_directory: Path) -> dict[str, Any]:
+    """Return result.json, or {} if the release file has another copy. This reads no model."""
+    content, result = _get_file(state_directory).read_cached_value(), read_result(state_directory)
+    is_altered = content and content.export_hash and content.result != msgspec.json.encode(result)
+    return {} if is_altered else result
+
+
 def read_verified_result(state_directory: Path, export_hash: bytes) -> dict[str, Any]:
     """Return result.json, or {} unless it and the model file are the intact outputs of the export.
 
