@@ -19,7 +19,7 @@ from duotrain.config.consortium import Address, Consortium, Server, Silo, write_
 from duotrain.data.sources.files import find_silo_files, find_validation_file
 from duotrain.errors import ConfigError
 from duotrain.launcher.ports import LOOPBACK_HOST, reserve_port
-from duotrain.launcher.run_directory import RunDirectory
+from duotrain.launcher.run_directory import AGENTS_DIRECTORY_NAME, RunDirectory
 from duotrain.launcher.supervisor import Node
 from duotrain.net.identities.identity import generate_identity, has_identity, load_identity
 from duotrain.storage.output_file import replace_file
@@ -73,7 +73,8 @@ def create_local_agents(
             if path := find_validation_file(data_directory.absolute(), name, is_new_run=True):
                 dataset["validation"] = str(path)
             policy |= {"allow_gradient_sharing": True, "datasets": {DATASET_NAME: dataset}}
-        (directory := run.path / "agents" / name).mkdir(mode=0o700, parents=True, exist_ok=True)
+        directory = run.path / AGENTS_DIRECTORY_NAME / name
+        directory.mkdir(mode=0o700, parents=True, exist_ok=True)
         policy_path = directory / "policy.toml"
         if (updated_policy := _update_policy(policy_path, policy)) is not None:
             policies[policy_path] = updated_policy

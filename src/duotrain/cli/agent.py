@@ -82,10 +82,11 @@ def start_local_agents(
     """Start an agent for every party on this machine, to try `submit`. Ctrl-C stops them."""
     from duotrain.agent.local import DATASET_NAME, create_local_agents, reserve_slot_addresses
     from duotrain.agent.run_list import RUN_LIST_FILE_NAME
-    from duotrain.launcher.run_directory import RunDirectory
+    from duotrain.launcher.run_directory import AGENTS_DIRECTORY_NAME, RunDirectory
     from duotrain.launcher.supervisor import Supervisor
 
     run, stop_event = RunDirectory(run_directory.absolute()), threading.Event()
+    run.check_ownership([run.path / AGENTS_DIRECTORY_NAME])
     for signal_number in (signal.SIGTERM, signal.SIGINT):
         signal.signal(signal_number, lambda *_: stop_event.set())
     with (

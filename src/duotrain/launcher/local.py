@@ -35,6 +35,7 @@ from duotrain.launcher.file_scans import SiloPaths, scan_small_files
 from duotrain.launcher.ports import reserve_addresses
 from duotrain.launcher.results import check_resumption, collect_result
 from duotrain.launcher.run_directory import (
+    AGENTS_DIRECTORY_NAME,
     HELPER,
     ORCHESTRATOR,
     WORKER_PREFIX,
@@ -145,6 +146,11 @@ class Launcher:
         self._supervisor = Supervisor(self._create_nodes(), self._run.processes_path)
         state_directories = [node.state_directory for node in self._supervisor.nodes]
         check_output_directories(self.job, [self._run.path, *state_directories])
+        self._run.check_ownership(state_directories)
+        if is_new_run and (self._run.path / AGENTS_DIRECTORY_NAME / SERVER_NAMES[0]).is_dir():
+            raise ConfigError(
+                f"{self._run.path} belongs to `duotrain local-agents`; pass another --run-dir"
+            )
         self._is_stop_requested = False
 
     def run(self, on_status: Callable[[RunStatus], None] | None = None) -> dict[str, Any]:

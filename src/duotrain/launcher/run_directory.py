@@ -4,7 +4,7 @@ import contextlib
 import fcntl
 import os
 import time
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -27,6 +27,7 @@ from duotrain.storage.state_directory import LOCK_FILE_NAME, translate_os_errors
 from duotrain.training.continued_runs.continuation import IDENTITIES_DIRECTORY_NAME
 
 ORCHESTRATOR, HELPER = SERVER_NAMES
+AGENTS_DIRECTORY_NAME = "agents"
 WORKER_PREFIX = "worker-"
 LOCK_TIMEOUT_SECONDS = 1.0
 """Covers a concurrent `status` call, and the cleanup after a launcher that was just killed."""
@@ -52,14 +53,35 @@ class RunDirectory:
 
     def check_silo_name(self, name: str, data_path: Path) -> None:
         """Refuse a silo whose state directory would have the path of one of the run's files."""
-        own_paths = self.consortium_path, self.processes_path, self.lock_path
-        reserved_names = {path.name for path in own_paths} | {f"{self.processes_path.name}.tmp"}
-        reserved_names |= {CONTINUATION_FILE_NAME, BANK_METRICS_FILE_NAME}
-        if name in reserved_names | {MODEL_FILE_NAME, RESULT_FILE_NAME, RUN_END_FILE_NAME}:
+        if name in self._list_file_names():
             raise ConfigError(
                 f"{data_path} would give a silo the name {name!r}, which is reserved for a file "
                 "of the run directory; rename the data file"
             )
+
+    def check_ownership(self, state_directories: Iterable[Path]) -> None:
+        """Refuse another program's directory if the run would write over some of its entries."""
+        identity_directories = map(self.get_identity_directory, SERVER_NAMES)
+        has_server_state = any((self.path / name).is_dir() for name in SERVER_NAMES)
+        if self.lock_path.exists() or (
+            has_server_state and all(map(Path.is_dir, identity_directories))
+        ):
+            return  # A backup may lack the lock file.
+        files = (self.path / name for name in (*self._list_file_names(), LOCK_FILE_NAME))
+        with translate_os_errors(self.path):
+            paths = [path for path in files if path.exists()]
+            paths += [path for path in state_directories if path.is_file() or any(path.glob("*"))]
+        if paths:
+            raise ConfigError(
+                f"{self.path} is not the directory of a local run, and has {paths[0].name}, which "
+                "the run would overwrite; pass a new --run-dir"
+            )
+
+    def _list_file_names(self) -> list[str]:
+        own_paths = self.consortium_path, self.processes_path, self.lock_path
+        names = [MODEL_FILE_NAME, RESULT_FILE_NAME, CONTINUATION_FILE_NAME, BANK_METRICS_FILE_NAME]
+        names += [f"{self.processes_path.name}.tmp", RUN_END_FILE_NAME]
+        return [*names, *(path.name for path in own_paths)]
 
     def get_identity_directory(self, party_name: str) -> Path:
         return self.path / IDENTITIES_DIRECTORY_NAME / party_name

@@ -170,6 +170,29 @@ def test_release_without_a_bank_does_not_replace_its_identity(tmp_path):
     assert api.verify_run(*dataclasses.astuple(workspace)).is_equal
 
 
+@pytest.mark.parametrize(
+    "entry",
+    [
+        "model.safetensors",
+        "consortium.toml",
+        "state.lock",
+        "bank-000/key.pem",
+        "agents/orchestrator/a",
+    ],
+)
+def test_local_refuses_another_programs_directory(workspace, tmp_path, entry):
+    (tmp_path / entry).parent.mkdir(parents=True, exist_ok=True)
+    (tmp_path / entry).write_text("content")
+    paths = sorted(tmp_path.rglob("*"))
+    inputs = workspace.job_path, workspace.data_directory
+    with pytest.raises(ConfigError, match="--run-dir"):
+        api.train_local(*inputs, tmp_path, on_status=fail_on_status)
+    if "bank" not in entry:
+        process = run_cli("local-agents", "--data-dir", inputs[1], "--run-dir", tmp_path)
+        assert "is not the directory of a local run" in process.stderr
+    assert sorted(tmp_path.rglob("*")) == paths
+
+
 @pytest.mark.parametrize("subdirectory", ["", "bank-000"])
 def test_no_command_replaces_the_model_of_a_run(workspace, subdirectory):
     directory = workspace.run_directory / subdirectory
