@@ -44,15 +44,15 @@ Under each of 20 single faults with three banks, a commit must stay reachable fr
 
 | Bounds | States | Under the rules of 0c1e8b0 |
 |---|---|---|
-| Partitions | 18,104 | A false loss |
+| Partitions | 22,840 | A false loss |
 | Three banks | 20,984 | Not searched |
-| Restarts | 29,918 | Not searched |
-| Restored banks, twice | 28,972 | A fork |
-| Emptied banks | 238,625 | A fork |
-| Emptied banks in a new run | 1,441 | A fork |
-| Emptied banks and a link in a new run | 29,615 | Not searched |
-| Lost votes with a known result | 456 | Not searched |
-| Any coordinator disk | 9,070 | A discarded chain |
+| Restarts | 34,015 | Not searched |
+| Restored banks, twice | 64,201 | A fork |
+| Emptied banks | 207,425 | A fork |
+| Emptied banks in a new run | 1,105 | A fork |
+| Emptied banks and a link in a new run | 41,387 | Not searched |
+| Lost votes with a known result | 470 | Not searched |
+| Any coordinator disk | 9,757 | A discarded chain |
 | A coordinator disk of either server | 22,656 | Not searched |
 | Two emptied coordinators | 8,853 | A false loss |
 
@@ -67,7 +67,9 @@ The model has no rewinds, deferred banks or bank replicas, and its handshake has
 ## What remains
 
 A chain can still fork if the banks lose their disks, one server loses its current disk too, and the other server's elected coordinator is down. The model finds that with one fault of each kind.
-What the nodes see equals a restart with one machine missing. The same holds if both first coordinators and the banks are emptied and the standbys are late, which equals a new run.
+If that server's disk is a backup from before the election, what the nodes see equals a restart with one machine missing, so no rule can separate the two.
+An empty disk could be noticed when the link forms. That was not built: the mark would have to be durable at both coordinators, and would not cover the backup.
+The same fork follows if both first coordinators and the banks are emptied and the standbys are late, which equals a new run.
 Rule 1 then keeps the replaced records, and stops their coordinator with an error when it returns.
 
 By reading, two different banks that are each restored during an election could also elect a second coordinator at each server. The model is too small for that.
@@ -77,6 +79,10 @@ These wait for an operator, because each looks the same as a schedule in which t
 - Every node restarts while one coordinator of each server is down, and a server has yet to hold its election.
 - A coordinator crashes after it has asked for votes.
 
+A bank's replica with an earlier run's directory and the same run ID still halts a run, because it equals a replica that alone remembers what both servers have lost.
+A random default ID was not added, because parties that each write the consortium file would get different ones.
+
+A party that cannot reach a healthy active coordinator causes no takeover. That needs the parties' reports of whom they reach, and was not tried.
 A split vote, with a bank down, also waits. One candidate could concede through the banks, but that was not built.
 
 ## Costs

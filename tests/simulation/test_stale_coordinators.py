@@ -26,12 +26,12 @@ def read_hashes(run, name):
 
 @functools.cache
 def create_earlier_images():
-    """Return the standbys' disks after 15 steps of another run with the same job and run ID."""
+    """Return each node's disk after 15 steps of another run with the same job and run ID."""
     with start_run(step_count=30) as run:
         run.world.random.seed("earlier run")
         begin_training(run)
         run.advance_by(12)
-        return {name: run.nodes[name].get_image() for name in STANDBY_NAMES}
+        return {name: node.get_image() for name, node in run.nodes.items()}
 
 
 def replace_active_pair(run):
@@ -86,7 +86,7 @@ def test_emptied_banks_begin_no_second_run_with_new_standbys():
 
 @pytest.mark.parametrize("is_restarted", [False, True])
 def test_standbys_with_an_earlier_runs_longer_chain_exit_and_keep_it(is_restarted):
-    images = create_earlier_images()
+    images = {name: create_earlier_images()[name] for name in STANDBY_NAMES}
     with start_run(step_count=30) as run:
         run.observe_failover = lambda failover: None
         run.world.checker.ignored_nodes = [run.nodes[name] for name in STANDBY_NAMES]

@@ -12,6 +12,7 @@ from duotrain.cli.records import select_directories
 from duotrain.commit.errors import InvalidChainError
 from duotrain.commit.persistence.database import DATABASE_FILE_NAME, read_chain
 from duotrain.commit.record import EMPTY_CHAIN_HASH
+from duotrain.commit.standby_marker import is_standby_directory
 from duotrain.config.consortium import load_consortium, write_consortium
 from duotrain.config.run_table import check_record_hash
 from duotrain.errors import ConfigError
@@ -117,6 +118,8 @@ def _check_chain(state_directory: Path, record_hash: bytes, has_count: bool) -> 
         raise ConfigError(f"{state_directory} is not a node's state directory; check the path.")
     if not (state_directory / DATABASE_FILE_NAME).exists():
         return
+    if is_standby_directory(state_directory):
+        return  # Its chain may lag. The servers compare the hash with theirs when they connect.
     try:
         with preserve_ownership(state_directory):
             known_hashes = {entry.record_hash for entry in read_chain(state_directory).entries}

@@ -6,6 +6,7 @@ from pathlib import Path
 import msgspec
 import pytest
 
+from duotrain.commit.standby_marker import set_standby_marker
 from duotrain.config.consortium import load_consortium
 from duotrain.config.run_table import RunTable
 from duotrain.net.control import CONTROL_DECODER
@@ -24,6 +25,12 @@ def amend_table(invoke, create_consortium):
         return load_consortium(PATH).run
 
     return run_command
+
+
+async def commit_setup(directory):
+    await (pair := LedgerPair(directory)).restart()
+    await pair.commit_kinds("setup")
+    pair.close()
 
 
 def test_rewind_counts_each_approval_once(amend_table, invoke):
@@ -63,14 +70,15 @@ def test_rewind_keeps_the_parties_the_permissions_and_a_symbolic_link(amend_tabl
     ],
 )
 def test_invalid_approval_changes_nothing(amend_table, invoke, tmp_path, arguments, expected_text):
-    async def commit_setup():
-        await (pair := LedgerPair(tmp_path)).restart()
-        await pair.commit_kinds("setup")
-        pair.close()
-
-    asyncio.run(commit_setup())
+    asyncio.run(commit_setup(tmp_path))
     assert expected_text in invoke("rewind", *arguments).get_error()
     assert load_consortium(PATH).run == RunTable()
+
+
+def test_standby_whose_chain_lags_accepts_the_record(amend_table, tmp_path):
+    asyncio.run(commit_setup(tmp_path))
+    set_standby_marker(tmp_path / "helper", True)
+    assert amend_table("rewind", "helper", "--to", FIRST_HASH).rewind_hash == FIRST_HASH
 
 
 def test_table_survives_new_addresses_and_not_a_new_id_or_other_parties(amend_table, invoke):
