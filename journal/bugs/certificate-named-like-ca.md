@@ -12,7 +12,9 @@
 OpenSSL but a key that is too small. Comparing after the handshake was no option, because the peer would get no alert that names the cause. A callback in C
 would have needed the pins and the dates in native code.
 
-**Cost.** A few Python calls per handshake, and none per message. The callback needs executable memory for its trampoline, so a unit must not set
-`MemoryDenyWriteExecute`; the shipped ones do not.
+The first version made the callback with cffi, which fails on a host that forbids writable and executable memory, as `MemoryDenyWriteExecute` does. It now uses ctypes.
+
+**Cost.** About 0.5 ms of CPU per connection for both sides together, and none per message. Three alternating runs of 300 loopback connections on a loaded machine took
+3.2 to 3.9 ms each with the cffi callback, against 2.8 to 3.4 ms before.
 
 **Test.** `tests/unit/net/test_issued_certificates.py::test_certificate_with_the_subject_of_its_ca_affects_no_other_party`.

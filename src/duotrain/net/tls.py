@@ -6,6 +6,7 @@ pyOpenSSL add copies. The calls that every message needs go through _records.c i
 (journal/transport.md).
 """
 
+import ctypes
 import functools
 import mmap
 import os
@@ -27,6 +28,8 @@ from duotrain.net.frames import Part
 CHUNK_BYTES = 256 * 1024
 _CIPHER_SUITE = b"TLS_AES_256_GCM_SHA384"
 _X509_V_ERR_EE_KEY_TOO_SMALL = 66
+# Unlike those of cffi, its callbacks need no memory that is both writable and executable.
+_VERIFY_CALLBACK_TYPE = ctypes.CFUNCTYPE(ctypes.c_int, ctypes.c_int, ctypes.c_void_p)
 
 _binding: Any = Binding()
 _ffi, _lib = _binding.ffi, _binding.lib
@@ -56,12 +59,12 @@ class TlsContext:
         self.input_buffer, self.input_address = _allocate_scratch(CHUNK_BYTES)
         self._pinned_certificates: set[bytes] = set()
         verify_mode = _lib.SSL_VERIFY_PEER | _lib.SSL_VERIFY_FAIL_IF_NO_PEER_CERT
-        self._verify_callback = _ffi.callback(
-            "int (*)(int, X509_STORE_CTX *)",
-            functools.partial(_verify_peer, self._pinned_certificates),
-            error=0,
+        self._verify_callback = _VERIFY_CALLBACK_TYPE(
+            functools.partial(_run_verification, self._pinned_certificates)
         )
-        _lib.SSL_CTX_set_verify(self.handle, verify_mode, self._verify_callback)
+        address = ctypes.cast(self._verify_callback, ctypes.c_void_p).value
+        callback = _ffi.cast("int (*)(int, X509_STORE_CTX *)", address)
+        _lib.SSL_CTX_set_verify(self.handle, verify_mode, callback)
         # Without resumption, every connection verifies the peer's certificate.
         _lib.SSL_CTX_set_options(self.handle, _lib.SSL_OP_NO_TICKET)
         _lib.SSL_CTX_set_session_cache_mode(self.handle, _lib.SSL_SESS_CACHE_OFF)
@@ -156,7 +159,15 @@ class TlsSession:
         return ProtocolError(f"TLS failed ({text}); check that the peer is a duotrain node")
 
 
-def _verify_peer(pinned_certificates: set[bytes], _is_valid: int, store_context: Any) -> int:
+def _run_verification(pinned_certificates: set[bytes], _is_valid: int, address: int) -> int:
+    """Return 0 after an exception, which would give OpenSSL an undefined result."""
+    try:
+        return _verify_peer(pinned_certificates, _ffi.cast("X509_STORE_CTX *", address))
+    except BaseException:
+        return 0
+
+
+def _verify_peer(pinned_certificates: set[bytes], store_context: Any) -> int:
     """Return 1 if the peer's certificate is pinned and within its validity period.
 
     The pin authorizes a certificate, whatever its issuer and its extensions, so this overrides

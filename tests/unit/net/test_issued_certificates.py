@@ -1,6 +1,8 @@
 """Certificates that a party's own CA has issued."""
 
 import base64
+import subprocess
+import sys
 from datetime import UTC, datetime, timedelta
 
 import msgspec
@@ -11,6 +13,7 @@ from cryptography.hazmat.primitives.serialization import Encoding, pkcs7
 
 from duotrain.cli.main import run_command
 from duotrain.config.consortium import Silo, load_consortium, write_consortium
+from duotrain.net import tls
 from duotrain.net.errors import NetworkError
 from duotrain.net.identities import certificates
 from duotrain.net.identities.certificates import parse_leaf_certificate
@@ -171,3 +174,22 @@ def test_consortium_keeps_single_host(tmp_path, monkeypatch):
     write_consortium(path, msgspec.structs.replace(load_consortium(path), single_host=True))
     assert run_command(command) == 0
     assert load_consortium(path).single_host
+
+
+@run_on_network
+async def test_error_during_verification_refuses_the_peer(network, monkeypatch):
+    address = await network.listen()
+    monkeypatch.setattr(tls, "_convert_time", lambda _: 1 / 0)
+    with pytest.raises(NetworkError):
+        await network.create_endpoint("bank")._open_connection(address, "orchestrator", True)
+
+
+def test_verification_needs_no_writable_and_executable_memory(tmp_path):
+    """Option 65 is PR_SET_MDWE, which a kernel before 6.3 ignores with an error."""
+    assert run_keygen(tmp_path / "bank") == 0
+    source = (
+        "import ctypes, pathlib, sys; from duotrain.net.tls import TlsContext; "
+        "ctypes.CDLL(None).prctl(65, *map(ctypes.c_ulong, (1, 0, 0, 0))); "
+        "TlsContext(pathlib.Path(sys.argv[1]), None, False)"
+    )
+    subprocess.run([sys.executable, "-c", source, tmp_path / "bank/key-1.pem"], check=True)
