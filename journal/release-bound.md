@@ -14,8 +14,9 @@ at a cosine above 0.9.
 - **Effective steps.** A step's influence is the linear response of the released weights to its gradient, through the schedule, the momentum and the
   decay. The sum of the influences, divided by the largest, must be 250. It is within 8% of the optimizer's measured response, and takes 3 ms once, for any step count.
   A cosine schedule of 1,000 steps has 500, and the recommended job 3,989. Adam's coupled decay is divided by the gradient's size, so only `eps` bounds it.
+- **One row's update.** The rate, times the row's weight and the momentum's gain, over the batch size, may be 0.25. An adaptive optimizer limits it to about its rate.
 - **Rows of each class.** The effective steps must draw, from the other banks' rows, the largest of 250, 4 per input, and the smaller of the parameter
-  count and 1,500 times the fifth root of the passes. With that many rows of each class, a class weight needs no rule, except that 0 removes a class.
+  count and 1,500 times the fifth root of the passes. With that many rows of each class, a class weight matters only for one row's update, except that 0 removes a class.
 
 `training/class_minimums.py` compares the counts in the setup. A bank adds its count as a fraction of the minimum, limited to a cap. If the sum reaches 1 plus
 the cap, then the sum without any one bank reaches 1, and no maximum over the banks is needed. One cap asked for up to twice the rows, which left the card data a margin
@@ -56,6 +57,8 @@ row's bin is a membership test with an AUC of 0.99 for 3 rows, 0.79 for 100 and 
 
 - **Large rates were not the worst case.** 113 jobs with rates of 0.02 to 10 and batches of 16 to 128 reached 0.61 at the bound. Memorization was: AdamW, three hidden
   layers and 15 passes gave 0.81 with 1,200 fraud rows. The first formula, 1,000 times the fourth root of the passes, was raised after that result.
+- **Enough rows did not suffice.** With 16 columns and 512 units, SGD and `pos_weight = 1700` gave 2.0% of the members a cosine above 0.9, against 0.5% of the controls. In 72 jobs
+  aimed at this, the excess was 2.7% where one row's update was 5.7, up to 1.3% from 0.25 to 1, and at most 0.7% below. That added the limit on the update.
 - **A floor of 500 rows** refused 130,000 rows at 2% fraud in two banks for a model of 73 parameters, and the measurements gave no reason for it.
 
 ## What remains

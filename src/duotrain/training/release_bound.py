@@ -11,7 +11,14 @@ from typing import NamedTuple
 
 import numpy as np
 
-from duotrain.config.job import FocalSpec, Job, LinearSpec, TrainingSpec, iterate_layer_list
+from duotrain.config.job import (
+    BceSpec,
+    FocalSpec,
+    Job,
+    LinearSpec,
+    TrainingSpec,
+    iterate_layer_list,
+)
 from duotrain.nn.optimizers.rule import UpdateRule
 from duotrain.nn.optimizers.schedule import compute_learning_rate
 
@@ -21,6 +28,8 @@ MAX_STEP_SHARE_FACTOR = 4
 """One step has at most this factor divided by MIN_STEP_COUNT of all steps' influence."""
 MIN_CLASS_ROW_COUNT = 250
 """Of each class, among the other banks' rows. A larger model or further passes need more."""
+MAX_ROW_UPDATE = 0.25
+"""Above it, one row can replace a hidden unit's weights, whatever the number of rows."""
 
 _ROWS_PER_INPUT = 4
 _SEGMENT_COUNT = 512
@@ -72,6 +81,12 @@ def describe_shortfall(job: Job, step: int, training_row_count: int | None) -> s
                 f"through optimizer.lr, weight_decay{hint * is_unbounded} and the schedule, "
                 f"{subject} may have only {bound.effective_step_count:,.0f} effective step(s), "
                 f"which is below the minimum of {min_effective_count:,.0f}"
+            )
+        if (update := _compute_row_update(job)) > MAX_ROW_UPDATE:
+            return (
+                f"through optimizer.lr, the momentum, the row's weight and batch_size, one row can "
+                f"change {subject} by {update:.3g} times its inputs, and the limit is "
+                f"{MAX_ROW_UPDATE:g}"
             )
         if isinstance(loss := job.model.loss, FocalSpec) and loss.alpha in (0, 1):
             return (
@@ -143,6 +158,16 @@ def count_effective_steps(training: TrainingSpec, step: int) -> float:
         survival *= max(0.0, 1 - rate * training.optimizer.lr * decay) ** size
         total, largest = total + influence * size, max(largest, influence)
     return total / largest if largest else 1.0
+
+
+def _compute_row_update(job: Job) -> float:
+    """Return the factor between one row's unweighted gradient and the change that it causes."""
+    training, loss, rule = job.training, job.model.loss, UpdateRule(job.training)
+    class_weight = max(1.0, loss.pos_weight) if isinstance(loss, BceSpec) else 1.0
+    gradient = class_weight * job.data.max_row_weight / training.batch_size
+    gradient = min(gradient, training.max_grad_norm or gradient)
+    gain = min(1.0, gradient / rule.eps) if rule.is_adaptive else gradient / (1 - rule.momentum)
+    return training.optimizer.lr * gain
 
 
 def _count_distinct_rows(job: Job, step: int, training_row_count: int | None) -> int:

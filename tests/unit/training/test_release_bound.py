@@ -101,6 +101,20 @@ def test_effective_steps_match_the_optimizers_response(schedule, weight_decay, m
     assert count_effective_steps(job.training, 1000) == pytest.approx(expected, rel=0.08)
 
 
+def test_large_update_by_one_row_needs_consent():
+    def check_job(optimizer, **training):
+        job = create_job(loss={"type": "bce", "pos_weight": 100}, optimizer=optimizer, **training)
+        check_gradient_sharing(SplitModel(job), False)
+
+    sgd = {"type": "sgd", "lr": 0.05, "momentum": 0.9}
+    check_job(sgd, batch_size=256)
+    check_job(sgd, max_grad_norm=0.4)
+    check_job({"type": "adam", "lr": 0.05})
+    for optimizer in sgd, {"type": "adam", "lr": 0.5}:
+        with pytest.raises(ConfigError, match=r"one row can change a model.* by 0\.5 times"):
+            check_job(optimizer)
+
+
 @pytest.mark.parametrize("alpha", [0.0, 1.0])
 def test_class_weight_0_needs_consent_also_in_a_stored_run(alpha):
     job = create_job(loss={"type": "focal", "alpha": alpha})
