@@ -189,10 +189,10 @@ class Coordinator:
             if (head := node.ledger.head) is not None:
                 reason += f"; {describe_last_model(head.step)}, for `local` or for both servers"
             reason += "; this run trains again only after `duotrain clear-failure` at every party"
-            self._broadcast(messages.Finish(reason))
+            await self._announce_halt(messages.Finish(reason))
             raise RangeError(reason) from None
         except RunHalted as error:
-            self._broadcast(messages.Finish(str(error)))
+            await self._announce_halt(messages.Finish(str(error)))
             raise
         except asyncio.CancelledError:
             if node.peer.connection is not None:
@@ -220,17 +220,21 @@ class Coordinator:
         if self._admission.registry is not None and not node.shutdown.has_ended:
             node.workers.report_progress(node.monitor.committed_step, node.monitor.head_index)
 
-    def _broadcast(self, message: messages.Finish) -> None:
-        """Silos come first: once the other server exits, a silo closes this connection too."""
+    async def _announce_halt(self, message: messages.Finish) -> None:
+        """Silos come first: once the other server exits, a silo closes this connection too.
+
+        Only the orchestrator awaits late silos, because it repeats the helper's halt.
+        """
         node = self._node
-        for connection in self._admission.connections:
-            if failure := node.range_checks.file.failure:  # The silo's report may be in flight.
-                connection.send(failure)
-            connection.send(message)
+        failure = node.range_checks.file.failure  # The silo's report may be in flight.
+        self._admission.announce_halt([failure, message] if failure else [message])
         node.peer.send(message)
         if not node.shutdown.has_ended:  # A worker then discards the end of a rolled-back run.
             node.workers.report_progress(node.monitor.committed_step, node.monitor.head_index)
         node.workers.broadcast(message)
+        if node.server_index == 0:
+            with contextlib.suppress(asyncio.CancelledError):  # The halt remains the exit's cause.
+                await self._admission.wait_for_late_silos()
 
     async def accept_connection(self, connection: Connection) -> None:
         node = self._node

@@ -19,6 +19,9 @@ from duotrain.protocol import messages
 from duotrain.protocol.failures import RunHalted
 from duotrain.system.concurrency import run_first
 
+HALT_TIMEOUT_SECONDS = 5.0
+"""Covers a reconnection's backoff and handshake at any round trip below about a second."""
+
 
 class SiloAdmission:
     def __init__(self, node: CoordinatorNode) -> None:
@@ -28,10 +31,15 @@ class SiloAdmission:
         self.fatal_error: asyncio.Future[None] = asyncio.get_running_loop().create_future()
         """Fails if a silo's hello shows that the run cannot continue."""
         self._node = node
+        self._halt_messages: list[messages.BaseMessage] = []
+        self._informed_names: set[str] = set()
         self._failure_reports: dict[tuple[str, bytes, bytes], Connection] = {}
 
     async def serve_silo(self, connection: Connection) -> None:
         node = self._node
+        if self._halt_messages:
+            await self._repeat_halt(connection)
+            return
         self.connections.add(connection)
         node.shutdown.add_replica(connection)
         if connection.hello.failed_check:
@@ -53,6 +61,30 @@ class SiloAdmission:
             await asyncio.shield(connection.wait_closed())  # Stay listed for the broadcast.
         finally:
             self.connections.discard(connection)
+
+    def announce_halt(self, halt_messages: list[messages.BaseMessage]) -> None:
+        """Send them to each connected silo, and from now on to each that connects."""
+        self._halt_messages = halt_messages
+        for connection in self.connections:
+            if not connection.is_closed:
+                self._informed_names.add(connection.peer_name)
+            for message in halt_messages:
+                connection.send(message)
+
+    async def wait_for_late_silos(self) -> None:
+        """After `announce_halt`. A silo that misses it would wait for the servers forever."""
+        options = self._node.options
+        names = {silo.name for silo in options.consortium.silos}
+        await self._node.changes.wait_with_timeout(
+            lambda: names <= self._informed_names, min(options.linger_seconds, HALT_TIMEOUT_SECONDS)
+        )
+
+    async def _repeat_halt(self, connection: Connection) -> None:
+        for message in self._halt_messages:
+            connection.send(message)
+        await connection.wait_closed()
+        self._informed_names.add(connection.peer_name)
+        self._node.changes.notify()
 
     def handle_failure_reports(self) -> None:
         """An empty chain must be synchronized first. A replica with other data is another run's."""
