@@ -33,7 +33,7 @@ METADATA_TYPES = {
 
 
 CHECKED_FILE_TYPES = {
-    "deferred-plans.v1": list[tuple[int, list[int], list[int]]],
+    "deferred-plans.v1": list[tuple[int, list[int], list[int], Digest]],
     "pending-nodes.v1": list[tuple[Name, int]],
     "owner.v1": dict[
         Literal["party", "role", "replica_index", "consortium_path", "identity_path"],

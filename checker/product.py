@@ -170,7 +170,8 @@ def read_deferred_plans(state_directory):
     name = "deferred-plans.v1"
     try:
         content = (state_directory / name).read_bytes()
-        return formats.decode_checked(content, formats.CHECKED_FILE_TYPES[name])
+        entries = formats.decode_checked(content, formats.CHECKED_FILE_TYPES[name])
+        return [entry[:3] for entry in entries]
     except (OSError, msgspec.DecodeError):
         return None
 

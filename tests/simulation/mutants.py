@@ -27,6 +27,10 @@ _ACCEPT_RECORD = "commit.silo_head:SiloHeadStore.accept_record"
 _COMMIT_RECORD = "coordinator.attempt:CoordinatorAttempt.commit_record"
 _IS_CONSISTENT = "commit.ledger:Ledger._is_consistent"
 _ACCEPT_A_FORK = Edit(_ACCEPT_RECORD, "if known is not None", "if False")
+FORGET_UNMASKED_PLAN = Edit(
+    "silo.sums.unmasked_plan:UnmaskedPlan.record_seeds", "self._plan = plan", "pass"
+)
+"""Removes the silos' own check, which otherwise covers for the servers' final plans."""
 _APPLY_STEP = "self.state.apply_step(released, record.step)"
 _APPLY_PAYLOAD = "silo.follower:SiloFollower._apply_payload"
 _FINAL_PLANS = {"straggler_policy": "wait", "mode": "secure", "has_collector_groups": False}
@@ -363,11 +367,12 @@ MUTANTS = {
     "send_seeds_before_the_plan_is_final": Mutant(
         "two different sums",
         [
+            FORGET_UNMASKED_PLAN,
             Edit(
                 "worker.sums:Sums._receive_seeds",
                 "await task_plan.mailbox.get(FinalizePlan)",
                 "True",
-            )
+            ),
         ],
         run_script=deferral_schedules.withhold_done,
     ),
@@ -378,22 +383,31 @@ MUTANTS = {
     ),
     "lose_the_final_plan_at_a_restart": Mutant(
         "two different sums",
-        [Edit("coordinator.final_plan:FinalPlanStore._write_plan", ".tobytes()", ".tobytes()[1:]")],
+        [
+            FORGET_UNMASKED_PLAN,
+            Edit(
+                "coordinator.final_plan:FinalPlanStore._write_plan", ".tobytes()", ".tobytes()[1:]"
+            ),
+        ],
         run_script=deferral_schedules.lose_final_attempt,
     ),
     "accept_another_plan_than_the_final_one": Mutant(
         "two different sums",
-        [Edit("coordinator.helper:Helper._admit_plan", 'attempt.kind == "step"', "False")],
+        [
+            FORGET_UNMASKED_PLAN,
+            Edit("coordinator.helper:Helper._admit_plan", 'attempt.kind == "step"', "False"),
+        ],
         run_script=functools.partial(deferral_schedules.lose_final_attempt, ["orchestrator"]),
     ),
     "propose_another_plan_than_the_final_one": Mutant(
         "two different sums",
         [
+            FORGET_UNMASKED_PLAN,
             Edit(
                 "coordinator.planning.planner:StragglerPolicy._plan_step",
                 "final_counts is not None",
                 "0",
-            )
+            ),
         ],
         run_script=functools.partial(deferral_schedules.lose_final_attempt, ["helper"]),
     ),

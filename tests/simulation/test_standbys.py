@@ -12,6 +12,7 @@ from duotrain.runtime.failed_checks import FAILED_CHECK_FILE_NAME
 from duotrain.training.placement.plan_history import PlanHistory
 from simulation.disk_image import DiskImage
 from simulation.faults import FaultInjector
+from simulation.mutants import FORGET_UNMASKED_PLAN
 from simulation.scenario import SERVER_NAMES
 from simulation.scripted import ViolationError
 from simulation.seams import EARLY_SUM_EVENT
@@ -538,7 +539,10 @@ FENCING_MUTANTS = {
         "without a confirmed record",
     ),
     "a standby discards a final plan": (
-        [Edit(f"{_FOLLOWER}.store_plan", "await self._final_plan.store_plan(plan)", "True")],
+        [
+            FORGET_UNMASKED_PLAN,
+            Edit(f"{_FOLLOWER}.store_plan", "await self._final_plan.store_plan(plan)", "True"),
+        ],
         lambda: test_takeovers_at_both_servers_keep_the_final_plan(False),
         "two different sums",
     ),

@@ -41,7 +41,7 @@ class FinalPlanStore:
                 debts, row_counts = words[:silo_count], words[silo_count:]
                 self.plan = FinalPlan(step, debts if any(debts) else [], row_counts)
         self.stored_plan = self.plan
-        """Unlike `plan`, this is never one that only the other server has named."""
+        """Unlike `plan`, this is never one that only another party has named."""
 
     def find_counts(self, layout: RunLayout, step: int, debts: Sequence[int]) -> list[int] | None:
         """Return the step's final row counts. Those that the job forbids are another run's."""

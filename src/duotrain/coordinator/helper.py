@@ -65,7 +65,9 @@ class Helper:
         self._gate = ReleaseGate(context)
         self._approval_request = ""
         self._cause: messages.WaitCause = ""
-        self._plans = PlanHistory(options.state_directory)
+        self._plans = PlanHistory(
+            options.state_directory, get_setup_hash=lambda: context.ledger.get_record_hash(0)
+        )
         self._resumed_step = context.ledger.head.step + 1 if context.ledger.head else None
         self._peer_link = peer_link
         self._context = context

@@ -315,6 +315,14 @@ class Orchestrator:
                 messages.Failure(failure.attempt_id, reason, failure.kind), link
             )
 
+    def _adopt_final_plan(self, plan: messages.FinalPlan) -> None:
+        """A silo's claim counts only for the open step, and only if this server knows no plan."""
+        store, head = self._context.final_plan, self._schedule.gate.get_head()
+        is_open_step = (plan.step, plan.debts) == (head.step + 1, list(head.debts))
+        layout = self._context.silos.layout
+        if is_open_step and store.find_counts(layout, plan.step, plan.debts) is None:
+            store.plan = plan
+
     def _handle_disconnection(self, link: SiloLink) -> None:
         self._membership.remove_link(link)
         self._stragglers.remove_link(link)
@@ -333,6 +341,8 @@ class Orchestrator:
             self._pipeline.handle_done(link, message)
         elif isinstance(message, messages.Failure):
             self._handle_silo_failure(link, message)
+        elif isinstance(message, messages.FinalPlan):
+            self._adopt_final_plan(message)
         elif not self._pipeline.attempts or self._pipeline.attempts[-1].plan is None:
             self._context.changes.notify()
 

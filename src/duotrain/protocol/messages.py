@@ -329,8 +329,8 @@ class FinalizePlan(BaseMessage, frozen=True):
 
 
 class FinalPlan(BaseMessage, frozen=True):
-    """Helper to orchestrator, before it refuses another plan of the step, and a coordinator to its
-    standby. Fields as in Attempt."""
+    """Helper or silo to orchestrator, before it refuses another plan of the step, and a coordinator
+    to its standby. Fields as in Attempt."""
 
     step: int
     debts: list[int]

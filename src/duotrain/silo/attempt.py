@@ -55,6 +55,7 @@ from duotrain.silo.state_files.plan_writer import FileWriter, PlanWriter
 from duotrain.silo.sums.released_sums import ReleasedSums
 from duotrain.silo.sums.sum_window import SumWindow
 from duotrain.silo.sums.term_sharing import TermSharing
+from duotrain.silo.sums.unmasked_plan import UnmaskedPlan
 from duotrain.silo.sums.validation_sums import receive_summary
 from duotrain.storage.word_spool import WordSpool
 from duotrain.system.concurrency import Notifier
@@ -91,6 +92,7 @@ class SiloContext(NamedTuple):
     changes: Notifier
     options: NodeOptions
     plans: PlanHistory
+    unmasked_plan: UnmaskedPlan
     sums: ReleasedSums
     plan_writer: PlanWriter
     files: FileWriter
@@ -133,7 +135,7 @@ class SiloAttempt:
         context, attempt = self._context, self.attempt
         await self._wait_for_uplink()
         indexes = self._select_rows()
-        if not admit_attempt(context.plans, context.layout, attempt, context.follower.record):
+        if not self._admit_plan(orchestrator):
             orchestrator.send(create_plan_refusal(attempt.id))
             return
         if context.plans.needs_write(
@@ -475,6 +477,16 @@ class SiloAttempt:
         for term in others:
             total += term
         return total
+
+    def _admit_plan(self, orchestrator: Connection) -> bool:
+        """An orchestrator that has lost the step's final plan gets it before the refusal."""
+        context, attempt = self._context, self.attempt
+        if attempt.kind == "step" and context.model.finalizes_plans:
+            if final_plan := context.unmasked_plan.find_conflict(attempt):
+                orchestrator.send(final_plan)
+                return False
+            context.unmasked_plan.add_attempt(attempt)
+        return admit_attempt(context.plans, context.layout, attempt, context.follower.record)
 
     async def _store_own_metrics(self, term: Words) -> None:
         context, job = self._context, self._context.model.job

@@ -26,6 +26,7 @@ from duotrain.silo.open_attempts import AnnouncedIndexes, OpenAttempts
 from duotrain.silo.session_configs import check_session_configs, get_table_counts
 from duotrain.silo.state_files.plan_writer import PlanWriter
 from duotrain.silo.sums.released_sums import ReleasedSums
+from duotrain.silo.sums.unmasked_plan import UnmaskedPlan
 from duotrain.system.concurrency import (
     create_thread_pool,
     run_all,
@@ -56,6 +57,7 @@ class SiloComputation:
         self._plan_writer = plan_writer
         self._metrics_pool = create_thread_pool(1, "metrics")
         self._sums = ReleasedSums(node.model, node.changes, ())
+        self._unmasked_plan = UnmaskedPlan()
         self._announced = AnnouncedIndexes()
         self._attempts: OpenAttempts | None = None
 
@@ -133,6 +135,7 @@ class SiloComputation:
             node.changes,
             options,
             self._plans,
+            self._unmasked_plan,
             self._sums,
             self._plan_writer,
             node.files,
@@ -144,6 +147,8 @@ class SiloComputation:
     def _handle_sum(self, server_index: int, message: Any, payload: Words) -> None:
         if not (message.is_validation and self._node.model.refined_class_count):
             self._sums.handle_message(server_index, message, payload)
+            if (masked := self._sums.find_sum(message.attempt_id)) and masked.get_seeds():
+                self._unmasked_plan.record_seeds(message.attempt_id)
         elif self._attempts:
             self._attempts.add_summary_part(server_index, message, payload)
 

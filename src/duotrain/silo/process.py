@@ -120,7 +120,9 @@ class Silo:
         )
         self._data = open_silo_data(settings)
         follower = SiloFollower(model, heads, options)
-        self._plans = PlanHistory(options.state_directory, is_durable=False)
+        self._plans = PlanHistory(
+            options.state_directory, is_durable=False, get_setup_hash=lambda: heads.setup_hash
+        )
         if options.job.training.straggler_policy == "defer":
             self._plans.create_file()
         self._sync_pool = create_thread_pool(1, "heads")

@@ -68,7 +68,8 @@ def test_helper_with_a_lost_history_refuses_a_third_plan(tmp_path, disk_state):
         with run.take_offline("bank-004"):
             run.advance_to(2)
             debts = run.read_chain().entries[2].record.debts
-            with run.take_offline("orchestrator", "helper", "bank-001", "bank-002"):
+            # A running bank would remember the final plan, which the substituted history lacks.
+            with run.take_offline(*SERVER_NAMES, *run.silo_names[:4]):
                 replace_plans(run, "bank-001", debts, {2, 4})
                 replace_plans(run, "bank-002", debts, {1, 4})
                 (directory / PLANS_FILE_NAME).unlink()

@@ -3,10 +3,13 @@ import errno
 import os
 from unittest import mock
 
+import pytest
+
 from duotrain.commit.pending_writes import PendingWrites
 from duotrain.coordinator.final_plan import FINAL_PLAN_FILE_NAME, FinalPlanStore
 from duotrain.protocol.messages import FinalPlan
-from duotrain.training.placement.plan_history import PlanHistory
+from duotrain.storage.state_file import StateFile
+from duotrain.training.placement.plan_history import PLANS_FILE_NAME, PlanHistory
 from duotrain.training.placement.run_layout import RunLayout
 from support.data_fixtures import create_job
 
@@ -53,3 +56,33 @@ def test_running_write_counts_as_pending_so_that_a_blocked_disk_causes_a_takeove
     monkeypatch.setattr(os, "fdatasync", lambda _: ages.append(writes.get_oldest_seconds()))
     assert store_plan(FinalPlanStore(tmp_path, 5, writes), FinalPlan(7, [], COUNTS))
     assert ages[0] > 0 == writes.get_oldest_seconds()
+
+
+def fill_deferred_plans(plans):
+    for late_silos in {0}, {0, 1}:
+        assert plans.admit_plan(LAYOUT, 7, [], plans.choose_plan(LAYOUT, 7, [], late_silos))
+
+
+@pytest.mark.parametrize(("stored_hash", "is_admitted"), [(b"own", False), (b"other", True)])
+def test_only_the_runs_own_deferred_plans_rule_out_another(tmp_path, stored_hash, is_admitted):
+    fill_deferred_plans(PlanHistory(tmp_path, get_setup_hash=lambda: stored_hash))
+    plans = PlanHistory(tmp_path, get_setup_hash=lambda: b"own")
+    assert (plans.get_report() == []) == is_admitted
+    assert plans.admit_plan(LAYOUT, 7, [], COUNTS) == is_admitted
+
+
+def test_deferred_plans_without_a_setup_hash_still_count(tmp_path):
+    fill_deferred_plans(plans := PlanHistory())
+    entries = [(entry.step, entry.debts, entry.counts) for entry in plans.get_report()]
+    StateFile(tmp_path / PLANS_FILE_NAME, list).replace_value(entries)  # As release 0.3.0 did.
+    assert not PlanHistory(tmp_path, get_setup_hash=lambda: b"own").admit_plan(
+        LAYOUT, 7, [], COUNTS
+    )
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a restored file looks current")
+def test_step_gets_no_third_deferred_plan_after_every_copy_is_lost(tmp_path):
+    fill_deferred_plans(PlanHistory(tmp_path))
+    (tmp_path / PLANS_FILE_NAME).unlink()
+    restored_reports = [(silo_index, []) for silo_index in range(4)]
+    assert not PlanHistory(tmp_path).admit_plan(LAYOUT, 7, [], COUNTS, restored_reports)

@@ -14,6 +14,8 @@ from duotrain.protocol import messages
 from duotrain.protocol.data_messages import MaskedShare
 from duotrain.runtime.mailbox import Mailbox, Mailboxes
 from duotrain.system import backlog
+from duotrain.system.backlog import read_backlog_limit
+from duotrain.system.resources import read_memory_limits
 
 PAYLOAD = np.zeros(2**14, np.int64)
 CAPACITY = 10
@@ -86,3 +88,8 @@ def test_messages_of_the_commit_protocol_count():
 
     with pytest.raises(backlog.BacklogFullError):
         asyncio.run(send_requests())
+
+
+@pytest.mark.xfail(raises=AssertionError, strict=True, reason="each process has its own limit")
+def test_unused_messages_of_three_processes_fit_in_their_machines_memory():
+    assert 3 * read_backlog_limit() <= read_memory_limits().total_bytes

@@ -87,7 +87,7 @@ class StragglerPolicy:
         self.failures = ReplicaFailures(lambda: self._detector.clock_seconds, is_server_down)
         self._late_seconds: dict[str, float] = {}
         self._running_links: list[SiloLink] = []
-        self.plans = PlanHistory(top_up_directory)
+        self.plans = PlanHistory(top_up_directory, get_setup_hash=self._get_setup_hash)
         self._has_lost_silo = False
         self._confirmation_seconds = -math.inf
         self.is_confirming = False
@@ -373,6 +373,9 @@ class StragglerPolicy:
             )
             participants = [min(ranks)[-1]]
         return row_counts, {index: best_links[index] for index in participants}
+
+    def _get_setup_hash(self) -> bytes:
+        return self._context.ledger.get_record_hash(0)
 
     def _plan_step(self, position: ChainHead, late_silos: set[int]) -> list[int]:
         """The helper may have named the final plan, so the privacy bounds apply to it too."""

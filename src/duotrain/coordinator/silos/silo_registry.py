@@ -256,7 +256,9 @@ class SiloRegistry:
             elif isinstance(message, messages.ChecksPassed | messages.FailedCheck):
                 self.on_check_result(connection, message)
                 return
-            elif not isinstance(message, messages.Done | messages.Failure | messages.Pong):
+            elif not isinstance(
+                message, messages.Done | messages.Failure | messages.Pong | messages.FinalPlan
+            ):
                 refuse_message(connection, message)
                 return
             self.on_message(link, message)

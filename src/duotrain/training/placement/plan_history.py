@@ -14,7 +14,7 @@ Where those compute, small silos keep the plan only in memory; see `must_store_p
 import contextlib
 import functools
 import itertools
-from collections.abc import Collection, Iterable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import Annotated, cast
 
@@ -45,6 +45,8 @@ class _Entry(msgspec.Struct, frozen=True, array_like=True):
     step: int
     debts: list[int]
     counts: list[Annotated[int, msgspec.Meta(ge=0, lt=2**32)]]
+    setup_hash: bytes = b""
+    """That of the run. It is empty in a file of release 0.3.0, whose entries count for any run."""
 
 
 PlanReport = list[_Entry] | None
@@ -58,7 +60,13 @@ class PlanHistory:
     it must keep answering pings.
     """
 
-    def __init__(self, state_directory: Path | None = None, is_durable: bool = True) -> None:
+    def __init__(
+        self,
+        state_directory: Path | None = None,
+        is_durable: bool = True,
+        get_setup_hash: Callable[[], bytes] = bytes,
+    ) -> None:
+        self._get_setup_hash = get_setup_hash
         self._is_durable = is_durable
         self._file: StateFile[list[_Entry]] | None = None
         self._entries: list[_Entry] = []
@@ -109,7 +117,7 @@ class PlanHistory:
             return _can_add_plan(layout, counts, reported or ())
         if reported is None or not self.is_admissible(layout, step, debts, counts, reported):
             return False
-        entries = [*self._entries, _Entry(step, list(debts), counts)]
+        entries = [*self._entries, _Entry(step, list(debts), counts, self._get_setup_hash())]
         if self._is_durable:
             self._write_entries(entries)
         self._entries, self._is_corrupt = entries, False
@@ -121,8 +129,9 @@ class PlanHistory:
         Entries are compared by identity: a running write may omit a plan that was discarded and
         then admitted again.
         """
-        plan, written_ids = _Entry(step, [*debts], [*counts]), set(map(id, self._written_entries))
-        return any(entry == plan and id(entry) not in written_ids for entry in self._entries)
+        plan, written_ids = (step, [*debts], [*counts]), set(map(id, self._written_entries))
+        entries = (entry for entry in self._list_own_entries() if id(entry) not in written_ids)
+        return any((entry.step, entry.debts, entry.counts) == plan for entry in entries)
 
     def create_file(self) -> None:
         """Call at a silo's start, because `write_file` cannot create one on a full disk."""
@@ -140,7 +149,7 @@ class PlanHistory:
         self._written_entries = entries
 
     def get_report(self) -> PlanReport:
-        return None if self._is_corrupt else self._entries
+        return None if self._is_corrupt else self._list_own_entries()
 
     def discard_steps(self, committed_step: int) -> None:
         """Forget the steps up to committed_step. The file follows with the next deferred plan."""
@@ -150,9 +159,16 @@ class PlanHistory:
         if self._file is not None:
             self._file.replace_value(entries)
 
+    def _list_own_entries(self) -> list[_Entry]:
+        """A restore in place can leave another run's file."""
+        setup_hash = self._get_setup_hash() if self._entries else b""
+        return [e for e in self._entries if not setup_hash or e.setup_hash in (b"", setup_hash)]
+
     def _list_plans(self, step: int, debts: Sequence[int]) -> list[list[int]]:
         key = step, list(debts)
-        return [entry.counts for entry in self._entries if (entry.step, entry.debts) == key]
+        return [
+            entry.counts for entry in self._list_own_entries() if (entry.step, entry.debts) == key
+        ]
 
     def is_admissible(
         self,

@@ -1,0 +1,15 @@
+# Another run's deferred plans at one bank stopped a step for ever
+
+**Found by.** The independent `suspects` test.
+
+**Symptom.** A bank's `deferred-plans.v1` had two other plans for the open step and its debts. It refused the step's final plan, and the helper allowed no other: 126 aborts in 60 s.
+
+**Cause.** The file's entries named no run.
+
+**Fix.** Each entry has the hash of the run's setup record, at the banks and the servers, and another run's entries are ignored. An entry of 0c1e8b0 has no hash and still counts,
+because ignoring it would weaken the bounds of a stored run. Letting the helper vouch for a final plan was rejected: a deviating helper could then switch the banks' check off.
+`final-plan.v1` still names no run. A foreign one counts only if its step and debts match and the job allows its plan.
+
+**Cost.** 34 bytes per entry.
+
+**Test.** `test_only_the_runs_own_deferred_plans_rule_out_another` in `tests/unit/coordinator/test_final_plan.py`.
