@@ -13,6 +13,9 @@ file again by its path. Its result was identified by the model's digest alone.
 
 The values go to a cache file, which the silo maps at once. A later export, or another run that shares the cache, cannot change them.
 
+A child process reads the column, to keep PyArrow out of the silo. On a heavily loaded machine, that took a small `local` run from 6.8 to 7.6 s up to 8.4 to 9.8 s,
+so the launcher fills this cache for small files, as it does their scans. With 2 million Parquet rows, 0.3.0 took 10.1 to 15.3 s and the new code 11.9 to 15.6 s.
+
 ## One exit
 
 A silo had two successful exits: Finish, and the timeout of a finished silo without servers. Both now lead through `store_final_metrics`. It takes the

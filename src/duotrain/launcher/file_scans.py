@@ -70,6 +70,7 @@ def _scan_silos(request: _ScanRequest) -> list[TableContent]:
                 data = SiloData(request.job, *paths, cache_directory, isolate=False)
                 data.scan_files()
                 contents += data.contents
+                data.read_incumbent_scores(Path(silo.state_directory).name)
     return contents
 
 

@@ -56,7 +56,11 @@ class Outputs(NamedTuple):
             return f"the weights after step {model.step} differ from the replay's"
         if columns := find_differing_columns(model, expected):
             return f"the statistics of {format_names(columns)} differ from the replay's"
-        if model.statistics.list_fingerprints() != expected.statistics.list_fingerprints():
+        statistics, replayed_statistics = model.statistics, expected.statistics
+        if statistics.row_fingerprint != replayed_statistics.row_fingerprint or (
+            expected.job.get_rules().has_unordered_fingerprint
+            and statistics.earlier_fingerprints != replayed_statistics.earlier_fingerprints
+        ):
             return "the fingerprint of the banks' rows differs from the replay's"
         if self.has_stopped and not replayed.has_stopped:
             return f"the run stopped early at step {model.step}, and the replay does not"

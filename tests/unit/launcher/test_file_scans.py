@@ -4,9 +4,10 @@ from pathlib import Path
 from unittest import mock
 
 import pytest
+from msgspec.structs import replace
 
 from duotrain.config.job_file import load_job
-from duotrain.data.preparation import table
+from duotrain.data.preparation import score_column, table
 from duotrain.data.synthetic.generator import write_synthetic
 from duotrain.errors import DataError
 from duotrain.launcher import file_scans
@@ -41,6 +42,18 @@ def test_silos_find_their_scans_in_their_caches(tmp_path, child_count, monkeypat
         for cache_directory in [Path(silo.state_directory, CACHE_DIRECTORY_NAME)]
     ]
     assert sum(summary.row_count for summary in summaries) == 500
+
+
+def test_silos_find_their_incumbent_scores_in_their_caches(tmp_path, child_count, monkeypatch):
+    job, silos = create_silos(tmp_path)
+    job = replace(job, validation=replace(job.validation, incumbent_score=job.data.numeric[0]))
+    scan_small_files(job, silos, lambda: False)
+    monkeypatch.setattr(score_column, "run_in_child", mock.Mock(side_effect=AssertionError))
+    cache_directory = Path(silos[0].state_directory, CACHE_DIRECTORY_NAME)
+    data = SiloData(job, Path(silos[0].data_path), None, cache_directory)
+    row_count = data.scan_files().row_count
+    data.read_incumbent_scores("bank")
+    assert len(data.incumbent_scores[0].values) == row_count
 
 
 def test_error_names_the_first_invalid_file(tmp_path, child_count):
