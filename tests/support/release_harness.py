@@ -23,6 +23,7 @@ REFUSING_NODES = [
 def remove_minimums(monkeypatch):
     for name in "MIN_STEP_COUNT", "MIN_ROW_COUNT", "MIN_CLASS_ROW_COUNT":
         monkeypatch.setattr(release_bound, name, 0)
+    monkeypatch.setattr(release_bound, "MAX_ROW_UPDATE", float("inf"))
 
 
 def start_until_step(run, step, *absent_names):

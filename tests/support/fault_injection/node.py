@@ -36,6 +36,7 @@ def run_node(control_directory: str, run_directory: str, bug_name: str, *argumen
         names = "MIN_STEP_COUNT", "MIN_ROW_COUNT", "MIN_CLASS_ROW_COUNT"
         for name, text in zip(names, control.minimums_path.read_text().split(), strict=True):
             setattr(release_bound, name, int(text))
+        release_bound.MAX_ROW_UPDATE = float("inf")  # It also depends on the batch size.
     if control.steps_option_path.exists():
         from duotrain.config.run_rules import RunRules
 
