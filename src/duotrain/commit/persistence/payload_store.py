@@ -61,9 +61,12 @@ class PayloadStore:
         self._cached: deque[_StagedPayload] = deque(maxlen=CACHED_PAYLOAD_COUNT)
         self._appended_record_count = 0
         self._retained_digests: frozenset[bytes] | None = None
+        self._stable_digests: frozenset[bytes] = frozenset()
+        # Includes every stored digest outside `_stable_digests`, so that a removal examines few.
+        self._candidate_digests = set(self._stored_digests)
         # Retained as well, for a copy that a standby has not completed.
         self.pinned_digests: frozenset[bytes] = frozenset()
-        # Guards the two queues and `_locked_digests`. It is never held during I/O.
+        # Guards the queues, the retention and `_locked_digests`. It is never held during I/O.
         self._condition = threading.Condition()
         self._locked_digests: set[bytes] = set()
 
@@ -156,10 +159,17 @@ class PayloadStore:
     def are_intact(self, digests: Iterable[bytes]) -> bool:
         return self._intact_digests.issuperset(digests)
 
-    def set_retained_digests(self, digests: frozenset[bytes] | None) -> None:
-        """Allow the removal of the other payloads that are not staged. None retains all."""
+    def set_retained_digests(
+        self, digests: frozenset[bytes] | None, stable_digests: frozenset[bytes] = frozenset()
+    ) -> None:
+        """Allow the removal of the other payloads that are not staged. None retains all.
+
+        `stable_digests` are retained too, and cost no time while they are the same object.
+        """
         with self._condition:
-            self._retained_digests = digests
+            if stable_digests is not self._stable_digests:
+                self._candidate_digests = self._stored_digests.copy() - stable_digests
+            self._retained_digests, self._stable_digests = digests, stable_digests
 
     def mark_appended(self, digests: Iterable[bytes]) -> None:
         """Note that a new record names `digests`, which `set_retained_digests` has retained."""
@@ -181,7 +191,10 @@ class PayloadStore:
             self._staged.clear()
 
     def remove_unreferenced_payloads(self) -> None:
-        for digest in sorted(self._stored_digests.copy().difference(self._retained_digests or ())):
+        with self._condition:
+            self._candidate_digests &= self._stored_digests
+            digests = self._candidate_digests.difference(self._retained_digests or ())
+        for digest in sorted(digests):
             if self._is_removable(digest):  # Locking a staged digest would wait for its write.
                 with self._lock_digest(digest):
                     if digest in self._stored_digests and self._is_removable(digest):
@@ -203,7 +216,8 @@ class PayloadStore:
             if self._retained_digests is None or digest in self._retained_digests:
                 return False
             is_staged = any(item.digest == digest for item in self._staged)
-            return not is_staged and digest not in self.pinned_digests
+            is_held = digest in self.pinned_digests or digest in self._stable_digests
+            return not (is_staged or is_held)
 
     def _sync_file(self, digest: bytes) -> None:
         file_id = self._files.read_file_id(digest)
@@ -229,7 +243,9 @@ class PayloadStore:
                 with self.free_space_if_full():
                     self._files.write_payload(digest, payload)
                 self._durable_file_ids[digest] = self._files.read_file_id(digest)
-                self._stored_digests.add(digest)
+                with self._condition:
+                    self._stored_digests.add(digest)
+                    self._candidate_digests.add(digest)
                 self._intact_digests.add(digest)
 
     @contextmanager

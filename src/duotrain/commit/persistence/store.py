@@ -194,8 +194,8 @@ class Store:
         entry = create_entry(encoded, time.time())
         if self.get_pending() is not None:
             raise SessionError("A record was proposed before the previous one was confirmed.")
-        # Listing the directory is too slow for every step. A step rewrites the server state.
-        if entry.header.kind != "step" and self._forget_removed_payloads():
+        # Listing the directory is too slow for frequent records. A step rewrites the server state.
+        if entry.header.kind not in ("step", "validation") and self._forget_removed_payloads():
             raise SessionError("A retained payload was removed and must be copied.")
         if not self.payloads.are_intact(entry.header.payload_digests.values()):
             raise SessionError(f"A payload of record {entry.header.index} is not staged.")
@@ -329,5 +329,7 @@ class Store:
 
     def _update_retention(self) -> None:
         pending_digests = self._pending.header.payload_digests.values() if self._pending else ()
-        digests = self.retained.get_digests().union(pending_digests)
-        self.payloads.set_retained_digests(digests if self._is_synchronized else None)
+        digests = self.retained.get_recent_digests().union(pending_digests)
+        self.payloads.set_retained_digests(
+            digests if self._is_synchronized else None, self.retained.stable_digests
+        )
