@@ -138,6 +138,25 @@ def test_bank_without_a_link_to_one_worker_continues_with_the_others():
         wait_for_every_worker(run)
 
 
+@pytest.mark.parametrize("other_name", [SIBLING, PEER])
+def test_excluded_worker_replaces_the_member_that_a_bank_cannot_reach(other_name):
+    with start_run(worker_count=2) as run:
+        run.advance_by(6)
+        run.cut_link(WORKER, other_name, is_reset=True)
+        run.advance_by(3)
+        (excluded_name,) = list_exclusions(run)[-1]
+        (member_name,) = {WORKER, other_name} - {excluded_name}
+        server_name = member_name.partition("/")[0]
+        lost_names = {name for name in run.nodes if name.startswith(f"{server_name}/worker")}
+        if other_name == PEER:  # Only the excluded worker's server would have a worker left.
+            server_name = excluded_name.partition("/")[0]
+            lost_names = {member_name, f"{server_name}/worker-{1 - int(excluded_name[-1])}"}
+        for name in sorted(lost_names - {excluded_name}):
+            run.cut_link("bank-000.0", name)
+        assert measure_longest_gap(run, 4) <= 7
+        assert set(list_exclusions(run)[-1]) == lost_names - {excluded_name}
+
+
 def test_link_that_resets_on_every_payload_causes_ever_fewer_aborts(monkeypatch):
     def is_delivered(connection, name, payload):
         if payload and get_node_names(connection) == (WORKER, "orchestrator/worker-0"):

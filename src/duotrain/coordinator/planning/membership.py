@@ -10,7 +10,7 @@ import asyncio
 import itertools
 import math
 from collections import Counter
-from collections.abc import Callable, Collection, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence, Set
 from dataclasses import dataclass
 
 import msgspec
@@ -249,10 +249,19 @@ class Membership:
         if not (lost := self.members.intersection(start_times)) or self.has_outage:
             return
         start_time = max(self._commit_time, *map(start_times.__getitem__, lost))
-        has_pair = len({worker.server_index for worker in self.members - lost}) == 2
-        if has_pair and self._clock.clock_seconds >= start_time + seconds:
+        if self._clock.clock_seconds < start_time + seconds:
+            return
+        # An excluded worker may lack only its link to a lost member.
+        unreachable = self._find_unreachable_workers(self.members).union(start_times)
+        workers = [worker for worker in self._workers if worker not in unreachable]
+        faulty_links = self._faults.list_faulty_links({*COORDINATORS, *workers})
+        if members := choose_workers(workers, faulty_links, self.members):
             reason = f"{link.name} cannot reach {', '.join(self._get_names(lost))}"
-            self._set_members(self.members - lost, reason)
+            self._set_members(members, reason)
+
+    def _find_unreachable_workers(self, members: Set[NodeId]) -> set[NodeId]:
+        """Return the workers whose addition would stall a replica that reaches all members."""
+        return set[NodeId]().union(*filter(members.isdisjoint, self._silo_fault_times.values()))
 
     def _add_members(self) -> bool:
         """Add each worker whose links have worked for its delay. Return whether any is waiting."""
@@ -264,10 +273,7 @@ class Membership:
                 history.fault_time = now
             elif (remaining_seconds := history.fault_time + history.get_join_delay() - now) > 0:
                 is_joining |= remaining_seconds <= MIN_JOIN_DELAY_SECONDS
-            elif any(
-                worker in nodes and members.isdisjoint(nodes)
-                for nodes in self._silo_fault_times.values()
-            ):
+            elif worker in self._find_unreachable_workers(members):
                 is_joining = True
             else:
                 members.add(worker)
