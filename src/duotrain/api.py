@@ -52,7 +52,11 @@ from duotrain.model_file import (
 from duotrain.nn.pytorch.layer import isolate_module_state
 from duotrain.nn.pytorch.module_fingerprint import list_factories
 from duotrain.ring.types import Words
-from duotrain.storage.state_directory import LOCK_FILE_NAME, translate_os_errors
+from duotrain.storage.state_directory import (
+    LOCK_FILE_NAME,
+    translate_os_errors,
+    translate_path_errors,
+)
 from duotrain.training.continued_runs.warm_start import find_holdout_refusal
 from duotrain.training.schedule import get_stop_step
 from duotrain.verification.comparison import check_model_categories, find_differing_columns
@@ -80,6 +84,7 @@ class Verification:
         return self.run_digest == self.reference_digest and has_equal_inputs
 
 
+@translate_path_errors()
 def generate_data(
     directory: PathLike,
     silo_count: int,
@@ -95,6 +100,7 @@ def generate_data(
         write_synthetic(Path(directory), silo_count, row_count, profile=profile, seed=seed)
 
 
+@translate_path_errors()
 @isolate_module_state()
 def train_local(
     job_path: PathLike,
@@ -113,6 +119,7 @@ def train_local(
     return Launcher(options).run(on_status)
 
 
+@translate_path_errors()
 @isolate_module_state()
 def train_reference(
     job_path: PathLike,
@@ -193,6 +200,16 @@ def iterate_batches(
     replay_directory: PathLike | None = None,
 ) -> Iterator[Words]:
     """Yield each step's global row indexes, which number the silos' rows in order of silo name."""
+    with translate_path_errors():
+        yield from _iterate_batches(job_path, data_directory, steps, replay_directory)
+
+
+def _iterate_batches(
+    job_path: PathLike,
+    data_directory: PathLike,
+    steps: int | None,
+    replay_directory: PathLike | None,
+) -> Iterator[Words]:
     job = _load_run_job(job_path, replay_directory, steps)
     silo_files = find_silo_files(Path(data_directory), is_new_run=replay_directory is None)
     plans = None
@@ -227,6 +244,7 @@ def iterate_batches(
         debts = debts + wait_counts - counts
 
 
+@translate_path_errors()
 @isolate_module_state()
 def verify_run(
     job_path: PathLike,
@@ -283,6 +301,7 @@ def verify_run(
     )
 
 
+@translate_path_errors()
 def find_log_directory(run_directory: PathLike) -> Path:
     """Return `run_directory` if it is a server's state directory, or else its orchestrator's."""
     path = Path(run_directory)
@@ -293,6 +312,7 @@ def find_log_directory(run_directory: PathLike) -> Path:
     )
 
 
+@translate_path_errors()
 @isolate_module_state()
 def verify_distributed(
     job_path: PathLike,
@@ -306,6 +326,7 @@ def verify_distributed(
     return VerificationLauncher(*paths).run(on_step)
 
 
+@translate_path_errors()
 def write_comparison(state_directory: PathLike, output_path: PathLike) -> None:
     """Write an HTML page that compares the runs of each sweep in an agent's state directory."""
     from duotrain.report.comparison import write_comparison_page
@@ -313,11 +334,13 @@ def write_comparison(state_directory: PathLike, output_path: PathLike) -> None:
     write_comparison_page(Path(state_directory), Path(output_path))
 
 
+@translate_path_errors()
 def get_status(run_directory: PathLike) -> RunStatus:
     """Return the status of a local run."""
     return get_run_status(Path(run_directory))
 
 
+@translate_path_errors()
 @isolate_module_state()
 def export_model(
     model_path: PathLike, output_path: PathLike, *, factories: Collection[str] = ()
@@ -333,6 +356,7 @@ def export_model(
     export.export_model(find_model_file(model_path), Path(output_path), factories)
 
 
+@translate_path_errors()
 @isolate_module_state()
 def predict_file(
     model_path: PathLike,
@@ -354,6 +378,7 @@ def predict_file(
     return predict.predict_file(*paths, factories, id_names)
 
 
+@translate_path_errors()
 def find_model_file(path: PathLike) -> Path:
     """Return `path`, or the released model in it if it is a directory."""
     model_path = Path(path, MODEL_FILE_NAME) if Path(path).is_dir() else Path(path)

@@ -19,12 +19,14 @@ from duotrain.agent.submitter import (
 )
 from duotrain.config.run_table import RunTable
 from duotrain.errors import ConfigError, DuotrainError
+from duotrain.storage.state_directory import translate_path_errors
 
 PathLike = str | os.PathLike[str]
 DEFAULT_CONSORTIUM_PATH = "consortium.toml"
 POLL_INTERVAL_SECONDS = 0.2
 
 
+@translate_path_errors()
 def submit_job(
     job_path: PathLike,
     identity_directory: PathLike,
@@ -46,6 +48,7 @@ def submit_job(
     return send_proposals(member, create_submissions(member, dataset, jobs))
 
 
+@translate_path_errors()
 def submit_verification(
     run_id: str,
     identity_directory: PathLike,
@@ -57,6 +60,7 @@ def submit_verification(
     return send_verification(member, check_run_id(run_id))
 
 
+@translate_path_errors()
 def amend_run(
     run_id: str,
     identity_directory: PathLike,
@@ -84,11 +88,13 @@ def amend_run(
     return send_proposals(member, [amendment])[0]
 
 
+@translate_path_errors()
 def list_runs(state_directory: PathLike) -> list[RunInfo]:
     """Return the runs that the agent of `state_directory` knows, oldest first."""
     return read_run_list(Path(state_directory)).runs
 
 
+@translate_path_errors()
 def read_submitted_job(run_id: str, state_directory: PathLike) -> str:
     """Return the job file of a run, for its review before an approval."""
     read_run_list(Path(state_directory))  # Refuses a directory that is no agent's.
@@ -100,6 +106,7 @@ def read_submitted_job(run_id: str, state_directory: PathLike) -> str:
     return statement.job
 
 
+@translate_path_errors()
 def wait_for_runs(
     run_ids: str | Iterable[str], state_directory: PathLike, *, timeout_seconds: float | None = None
 ) -> list[RunInfo]:
@@ -120,16 +127,19 @@ def wait_for_runs(
         time.sleep(POLL_INTERVAL_SECONDS)
 
 
+@translate_path_errors()
 def approve_runs(run_ids: str | Iterable[str], state_directory: PathLike) -> None:
     """Approve runs or amendments for the party whose agent runs in `state_directory`."""
     _send_decision("approve", run_ids, state_directory, "")
 
 
+@translate_path_errors()
 def reject_runs(run_ids: str | Iterable[str], state_directory: PathLike, reason: str = "") -> None:
     """Reject pending runs or amendments. Every party sees `reason`."""
     _send_decision("reject", run_ids, state_directory, reason)
 
 
+@translate_path_errors()
 def cancel_runs(run_ids: str | Iterable[str], state_directory: PathLike, reason: str = "") -> None:
     """End runs at every party, for good and without a release. Every party sees `reason`.
 

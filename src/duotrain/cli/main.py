@@ -13,6 +13,7 @@ import typer
 
 from duotrain.cli.standard_streams import discard_unwritable_errors, open_missing_streams
 from duotrain.errors import DuotrainError
+from duotrain.storage.state_directory import translate_path_errors
 from duotrain.system.exit_status import (
     ERROR_PREFIX,
     EXIT_FINAL_FAILURE,
@@ -94,10 +95,11 @@ def run_command(arguments: Sequence[str]) -> int:
     """
     name = arguments[0] if arguments else None
     try:
-        application = _create_application([name] if name in COMMANDS else COMMANDS)
-        exit_status = application(
-            list(arguments) or ["--help"], prog_name="duotrain", standalone_mode=False
-        )
+        with translate_path_errors():
+            application = _create_application([name] if name in COMMANDS else COMMANDS)
+            exit_status = application(
+                list(arguments) or ["--help"], prog_name="duotrain", standalone_mode=False
+            )
     except KeyboardInterrupt:  # Typer handles it only once the command's module has loaded.
         return 128 + signal.SIGINT
     except DuotrainError as error:
@@ -107,12 +109,6 @@ def run_command(arguments: Sequence[str]) -> int:
         help_command = f"duotrain {name}" if name in COMMANDS else "duotrain"
         return _print_error(f"{message}; see `{help_command} --help`")
     except Exception as error:
-        if isinstance(error, OSError) and error.filename is not None:
-            return _print_error(
-                f"cannot access {error.filename}: {error.strerror}; "
-                "check the path, its permissions and the free disk space",
-                _get_exit_status(name, error),
-            )
         if is_transient_error(cause := get_first_error(error)):
             return _print_error(describe_resource_error(cause), _get_exit_status(name, cause))
         return _print_error(describe_internal_error(error), EXIT_INTERNAL_ERROR)

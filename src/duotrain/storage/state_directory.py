@@ -38,6 +38,20 @@ def translate_os_errors(path: Path | str) -> Iterator[None]:
         ) from error
 
 
+@contextmanager
+def translate_path_errors() -> Iterator[None]:
+    """Raise StorageError in place of an OSError that names its path. Also a decorator."""
+    try:
+        yield
+    except OSError as error:
+        if error.filename is None:
+            raise
+        raise StorageError(
+            f"cannot access {error.filename}: {error.strerror}; "
+            "check the path, its permissions and the free disk space"
+        ) from error
+
+
 @asynccontextmanager
 async def translate_removal(state_directory: Path) -> AsyncIterator[None]:
     """Make an error transient if its cause is a missing entry of a running node's directory."""

@@ -1,8 +1,11 @@
 """The cache of prepared rows, the reader process and the data directory."""
 
+import errno
+import mmap
 import os
 import subprocess
 import sys
+from unittest import mock
 
 import numpy as np
 import pyarrow as pa
@@ -16,6 +19,7 @@ from duotrain.data.readers import reader
 from duotrain.data.sources.files import find_silo_files, find_validation_file
 from duotrain.data.statistics import compute_statistics
 from duotrain.errors import DataError, StorageError
+from duotrain.system.exit_status import is_transient_error
 from support.data_fixtures import assert_rows_equal, create_job, load_rows
 
 JOB = create_job(data={"categorical": {"c": {"buckets": 64}}})
@@ -180,6 +184,16 @@ def test_change_that_keeps_the_metadata_is_refused_and_then_scanned(path, monkey
     digest, rows = load_rows(JOB, path)
     assert digest == expected_digest
     assert_rows_equal(rows, expected_rows)
+
+
+@pytest.mark.parametrize("error_number", [errno.ENOMEM, errno.EMFILE])
+def test_cache_that_cannot_be_mapped_is_transient_and_not_rebuilt(path, monkeypatch, error_number):
+    load_rows(JOB, path)
+    monkeypatch.setattr(builder, "build_cache_file", None)
+    monkeypatch.setattr(mmap, "mmap", mock.Mock(side_effect=OSError(error_number, "")))
+    with pytest.raises(StorageError, match=r"cannot map .* check the free memory") as error:
+        load_rows(JOB, path)
+    assert is_transient_error(error.value)
 
 
 def test_unwritable_cache_directory_is_a_storage_error(path):

@@ -30,6 +30,8 @@ from duotrain.ring.silo_kernels import compute_checksums, read_records
 from duotrain.ring.types import Words
 from duotrain.storage.atomic_file import open_replacement
 from duotrain.storage.file_locks import translate_lock_errors
+from duotrain.system.exit_status import is_transient_error
+from duotrain.system.internal_errors import describe_resource_error
 
 # Part of every cache key. Increase it when a file's layout or the meaning of a cell changes.
 _FORMAT_VERSION = 8
@@ -146,11 +148,16 @@ class RowFormat:
 
 
 def _map_file(path: Path) -> mmap.mmap | None:
+    """Return None if the file must be rebuilt. A lack of memory or descriptors is no damage."""
     try:
         with path.open("rb") as file:
             return mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)
-    except (OSError, ValueError):
+    except ValueError:  # The file is empty.
         return None
+    except OSError as error:
+        if not is_transient_error(error):
+            return None
+        raise StorageError(f"cannot map {path}: {describe_resource_error(error)}") from error
 
 
 @contextmanager
