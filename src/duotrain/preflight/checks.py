@@ -8,6 +8,7 @@ import statistics
 import tempfile
 import time
 from collections.abc import Callable, Iterator, Sequence
+from contextlib import suppress
 from dataclasses import astuple, dataclass
 from datetime import UTC, datetime
 from pathlib import Path
@@ -19,6 +20,7 @@ import uvloop
 from duotrain.commit.errors import InvalidChainError
 from duotrain.commit.history import read_history_ends
 from duotrain.commit.persistence.database import DATABASE_FILE_NAME
+from duotrain.commit.persistence.payload_files import PAYLOAD_DIRECTORY_NAME
 from duotrain.commit.record import SERVER_NAMES, check_storage_key
 from duotrain.commit.silo_head import read_current_slot
 from duotrain.config.consortium import Address, Server, load_consortium
@@ -46,6 +48,7 @@ from duotrain.preflight.measurements import (
 )
 from duotrain.preflight.throughput_estimate import StepPredictor
 from duotrain.protocol.data_messages import Message
+from duotrain.protocol.messages import ENCRYPTED_METRICS_BYTES
 from duotrain.protocol.release_policy import (
     check_gradient_sharing,
     check_job_size,
@@ -73,6 +76,7 @@ from duotrain.system.exit_status import is_transient_error
 from duotrain.training.continued_runs.warm_start import check_output_directories
 from duotrain.training.model import SplitModel
 from duotrain.training.release_bound import MIN_ROW_COUNT, count_release_minimum
+from duotrain.training.schedule import count_validations
 from duotrain.training.silo_rows.silo_data import DataSummary, SiloData
 from duotrain.training.silo_rows.silo_profile import (
     has_other_row_counts,
@@ -81,6 +85,9 @@ from duotrain.training.silo_rows.silo_profile import (
 )
 from duotrain.training.silo_state import SiloState
 
+FILE_BLOCK_BYTES = 4096
+VALIDATION_LINE_BYTES = 5000
+"""A line of validation.jsonl with a curve of 200 points."""
 DISK_RESERVE_BYTES = 100 * 10**6
 FSYNC_SAMPLE_COUNT = 5
 RETRY_INTERVAL_SECONDS = 0.25
@@ -384,8 +391,11 @@ class Preflight:
                 f"cannot write to {directory}: {error.strerror}; "
                 "pass a writable directory with free space as --state-dir"
             ) from error
-        prepared_paths = (directory / CACHE_DIRECTORY_NAME).glob("*/*.rows")
-        used_bytes = sum(path.stat().st_size for path in prepared_paths)
+        patterns = f"{CACHE_DIRECTORY_NAME}/*/*.rows", f"{PAYLOAD_DIRECTORY_NAME}/*"
+        used_bytes = 0
+        for path in (path for pattern in patterns for path in directory.glob(pattern)):
+            with suppress(FileNotFoundError):  # A running server removes payloads.
+                used_bytes += path.stat().st_size
         needed_bytes = DISK_RESERVE_BYTES + max(0, self._estimate_disk_bytes() - used_bytes)
         sizes = f"{free_bytes / 1e9:,.1f} GB free, about {needed_bytes / 1e9:,.1f} GB needed"
         if free_bytes < needed_bytes:
@@ -393,19 +403,27 @@ class Preflight:
         return f"{sizes}; fsync takes {1e3 * fsync_seconds:.1f} ms"
 
     def _estimate_disk_bytes(self) -> int:
-        """A silo stores its prepared rows; a server, a rotation of checkpoints and the chain."""
-        training = self._job.training
+        """A silo stores its prepared rows; a server, a rotation of checkpoints and the chain.
+
+        Both keep every validation.
+        """
+        training, validation_count = self._job.training, count_validations(self._job)
         if self._role == "silo":
             row_count = 1 + self._model.checkpoint_row_count  # Of the tables, in an export's files.
             table_bytes = WORD_BYTES * row_count * self._model.checkpoint_slices.element_count
-            return self._prepared_bytes + table_bytes + 100 * training.steps
+            log_bytes = 100 * training.steps + VALIDATION_LINE_BYTES * validation_count
+            return self._prepared_bytes + table_bytes + log_bytes
         interval, slices = self._job.get_checkpoint_interval(), self._model.checkpoint_slices
         retained_steps = min(training.steps, (slices.slice_count + 1) * interval)
         step_size = (
             self._model.silo_sum_size + self._model.count_checkpoint_words(slices) // interval
         )
         payload_bytes = WORD_BYTES * (step_size * retained_steps + 2 * slices.element_count)
-        chain_bytes = training.steps * (500 + 4 * len(self._consortium.silos))
+        silo_count = len(self._consortium.silos)
+        validation_bytes = WORD_BYTES * self._model.count_released_words("validation")
+        validation_bytes += ENCRYPTED_METRICS_BYTES * silo_count + 2 * FILE_BLOCK_BYTES
+        payload_bytes += validation_count * validation_bytes
+        chain_bytes = (training.steps + validation_count) * (500 + 4 * silo_count)
         return payload_bytes + 6 * self._largest_bytes + chain_bytes
 
     def _check_stored_failure(self) -> Iterator[CheckResult]:

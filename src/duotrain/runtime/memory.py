@@ -8,6 +8,7 @@ from collections.abc import Sequence
 
 from duotrain.config.job import get_output_width
 from duotrain.errors import ConfigError
+from duotrain.nn.metrics.summary import get_summary_size
 from duotrain.nn.pytorch.module_fingerprint import list_factories
 from duotrain.protocol.streaming import MAX_BUFFER_BYTES, MAX_OPEN_ATTEMPT_COUNT
 from duotrain.protocol.top_ups import estimate_archive_bytes
@@ -27,6 +28,7 @@ from duotrain.training.row_memory import (
     get_row_budget,
     plan_chunks,
 )
+from duotrain.training.schedule import count_validations
 
 PROCESS_BYTES = 44 * 10**6
 """The interpreter, without the library pages that processes share."""
@@ -39,6 +41,14 @@ SHARD_TASK_WORDS = 50
 METRIC_TASK_BYTES = 24 * 10**6
 """For the task that reduces a validation's sums, at its workers and its dealer."""
 SILO_STATE_COPY_COUNT = 4
+SILO_WEIGHT_COPY_COUNT = 5
+"""A silo's main process has these further copies of the dense weights at a checkpoint or export."""
+WORKER_SUM_COPY_COUNT = 8
+"""The terms, shares and outgoing buffers of a worker's part of the silo sum."""
+SUMMARY_COPY_COUNTS = {"orchestrator": 8, "helper": 8, "worker": 3, "silo": 3}
+"""Of the summary of a validation in progress."""
+MAX_CACHED_BYTES, MAX_CACHED_PAYLOAD_COUNT = 2**27, 16
+"""A coordinator's cache of the payloads that it delivers to the silos."""
 _UNKNOWN_TABLE_SIZE = 2**32
 
 
@@ -56,17 +66,20 @@ def estimate_process_bytes(model: SplitModel, role: str, silo_count: int = 1) ->
         byte_count += (2 * record_bytes + silo_bytes) // model.owner_count
         byte_count += _estimate_worker_row_bytes(model, silo_count) + _estimate_queued_bytes(model)
         byte_count += 2 * estimate_archive_bytes(model, silo_count)
+        byte_count += WORKER_SUM_COPY_COUNT * WORD_BYTES * model.silo_sum_size // model.owner_count
     else:
-        buffer_bytes = min(5 * record_bytes + 2**25, 2**27)
+        cached_count = min(count_validations(model.job), MAX_CACHED_PAYLOAD_COUNT)
+        validation_bytes = cached_count * WORD_BYTES * model.count_released_words("validation")
+        buffer_bytes = min(5 * record_bytes + 2**25 + validation_bytes, MAX_CACHED_BYTES)
         byte_count = 5 * record_bytes // 2 + 2 * silo_bytes + buffer_bytes
-    return _get_interpreter_bytes(model) + byte_count
+    return _get_interpreter_bytes(model) + byte_count + _estimate_summary_bytes(model, role)
 
 
 def estimate_silo_bytes(model: SplitModel, process_count: int, row_bytes: int = 0) -> int:
     """process_count includes the main process. row_bytes is from `estimate_silo_row_bytes`."""
     dealing_bytes = min(process_count, model.owner_count) * _estimate_shard_bytes(model) // 2
     byte_count = process_count * _estimate_executor_bytes(model) + dealing_bytes + row_bytes
-    return byte_count + SILO_STATE_COPY_COUNT * _get_sparse_state_bytes(model)
+    return byte_count + _estimate_main_process_bytes(model)
 
 
 def estimate_silo_row_bytes(model: SplitModel, table_sizes: Sequence[int], silo_index: int) -> int:
@@ -122,7 +135,7 @@ def check_local_memory(model: SplitModel, silo_count: int) -> None:
     byte_count = 2 * (estimate_process_bytes(model, "helper") + model.worker_count * worker_bytes)
     byte_count -= model.worker_count * _estimate_queued_bytes(model)  # A pair has one buffer.
     byte_count += silo_count * _estimate_executor_bytes(model)
-    byte_count += silo_count * SILO_STATE_COPY_COUNT * _get_sparse_state_bytes(model)
+    byte_count += silo_count * _estimate_main_process_bytes(model)
     # The silos together deal for the tasks that one server's workers run.
     byte_count += model.worker_count * _estimate_worker_row_bytes(model, silo_count)
     byte_count += model.owner_count * _estimate_shard_bytes(model) // 2
@@ -172,6 +185,18 @@ def _estimate_executor_bytes(model: SplitModel) -> int:
     sketch_bytes = WORD_BYTES * (model.silo.term_size - model.silo.dense_size)
     state_bytes = SILO_STATE_COPY_COUNT * (dense_bytes + sketch_bytes)
     return _get_interpreter_bytes(model) + mask_bytes + state_bytes
+
+
+def _estimate_main_process_bytes(model: SplitModel) -> int:
+    """Return what a silo's main process needs beyond an executor's memory."""
+    dense_count = model.silo.layout.size - model.job.data.sparse_parameter_count
+    byte_count = SILO_WEIGHT_COPY_COUNT * WORD_BYTES * dense_count
+    byte_count += SILO_STATE_COPY_COUNT * _get_sparse_state_bytes(model)
+    return byte_count + _estimate_summary_bytes(model, "silo")
+
+
+def _estimate_summary_bytes(model: SplitModel, role: str) -> int:
+    return SUMMARY_COPY_COUNTS[role] * WORD_BYTES * get_summary_size(model.job)
 
 
 def _estimate_shard_bytes(model: SplitModel) -> int:

@@ -295,6 +295,9 @@ class SplitModel:
         span = slice(parts[-1].span.stop, parts[-1].span.stop + size)
         return [*parts, self._create_part(Sum.SILO, len(parts), span, self.owner_count - 1)]
 
+    def count_released_words(self, kind: str) -> int:
+        return max((part.span.stop for part in self.list_released_parts(kind)), default=0)
+
     def take_part(self, part: SumPart, term: Words) -> Words:
         if part.name is not Sum.SERVER:
             return term[part.span]

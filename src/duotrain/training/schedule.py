@@ -71,3 +71,9 @@ def describe_last_model(step: int) -> str:
         "it can warm-start from the last completed step, and `duotrain check` says if that needs a "
         f"larger weight limit; to get that model, keep the job and start again with --steps {step}"
     )
+
+
+def count_validations(job: Job) -> int:
+    """Return the validations of a whole run. A server cannot know that the banks have no rows."""
+    interval = job.validation.interval
+    return 1 if interval is None else max(1, -(-job.training.steps // interval))

@@ -308,3 +308,23 @@ def test_server_needs_under_2_gb_of_disk_for_32_million_sparse_parameters(
     monkeypatch.setattr(checks, "DISK_RESERVE_BYTES", 0)
     outcome = invoke("check", "--identity", "north", "--state-dir", "state", "--offline")
     assert float(re.findall(r"about ([\d.]+) GB needed", outcome.stdout)[0]) < 2
+
+
+def test_disk_estimate_counts_the_validations_that_are_not_stored_yet(
+    invoke, create_consortium, tmp_path
+):
+    """Each of the 100 validations keeps 16.8 MB."""
+    model = {"server": [{"type": "linear", "out_features": 128}], "loss": {"type": "cross_entropy"}}
+    job = {"model": model, "training": {"steps": 1000}, "validation": {"interval": 10}}
+    create_workspace(tmp_path, job=job)
+    create_consortium()
+
+    def read_needed_gigabytes():
+        outcome = invoke("check", "--identity", "north", "--state-dir", "state", "--offline")
+        return float(re.findall(r"about ([\d.]+) GB needed", outcome.stdout + outcome.stderr)[0])
+
+    assert read_needed_gigabytes() == 1.8
+    (tmp_path / "state/payloads").mkdir()
+    with (tmp_path / "state/payloads" / ("0" * 64)).open("wb") as file:
+        file.truncate(10**9)
+    assert read_needed_gigabytes() == 0.8

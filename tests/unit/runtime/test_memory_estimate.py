@@ -18,7 +18,7 @@ from duotrain.system.resources import MemoryLimits
 from duotrain.training.model import SplitModel
 from duotrain.training.placement.topology import CHUNK_ROW_COUNT, CHUNK_WINDOW, split_evenly
 from duotrain.training.row_memory import estimate_row_bytes, get_row_budget, plan_chunks
-from support.cluster_harness import create_workspace
+from support.cluster_harness import create_workspace, write_job
 from support.fault_injection.runner import start_run
 from support.scale_harness import create_job, list_layers
 
@@ -145,3 +145,23 @@ def test_step_in_chunks_that_the_budget_limits_gives_the_reference_result(tmp_pa
     assert get_row_budget(model, "step") < 380
     result, expected = workspace.run_cluster(worker_count=2), workspace.run_reference()
     assert result["model_digest"] == expected["model_digest"]
+
+
+CLASSES = {"server": list_layers(128), "loss": {"type": "cross_entropy"}}
+EMBEDDING = {"merchant": {"buckets": 250_000, "embedding_dim": 16}}
+
+
+@pytest.mark.parametrize(
+    ("tables", "peak_megabytes"),
+    [
+        ({"model": CLASSES, "validation": {"interval": 1}}, {"helper": 280, "silo": 99}),
+        ({"data": {"categorical": EMBEDDING}}, {"helper": 255, "worker": 345, "silo": 501}),
+    ],
+    ids=["validations", "embedding"],
+)
+def test_estimate_covers_the_measured_peaks(tmp_path, tables, peak_megabytes):
+    """journal/bugs/estimates-omit-validations.md has the measurements."""
+    write_job(tmp_path / "job.toml", tables)
+    model = SplitModel(load_job(tmp_path / "job.toml"))
+    for role, megabytes in peak_megabytes.items():
+        assert megabytes <= memory.estimate_process_bytes(model, role) / 1e6 <= 2 * megabytes

@@ -17,12 +17,12 @@ from duotrain.protocol import messages
 from duotrain.protocol.failures import ProtocolViolation
 from duotrain.protocol.sharing import EXPORT_PART_WORD_COUNT, get_half
 from duotrain.ring.types import Words
+from duotrain.runtime.memory import MAX_CACHED_BYTES, MAX_CACHED_PAYLOAD_COUNT
 from duotrain.system.concurrency import run_first
 from duotrain.training.continued_runs.sealed_state import NO_SEAL, Seal
 
 WINDOW_RECORD_COUNT = 8
 """The most records in flight to one silo, so a stalled silo holds a bounded amount of memory."""
-MAX_CACHED_BYTES = 2**27
 MAX_LIVE_LAG_COUNT = 4
 """A silo that is at most this many records behind still holds the sums that the workers sent."""
 _EMPTY_DIGEST = compute_payload_digest(np.empty(0, np.int64))
@@ -72,7 +72,7 @@ class RecordDeliverySource:
         self._payloads[record.index] = payload
         for index in [*self._payloads][:-1]:
             sizes = [item.nbytes for i, item in self._payloads.items() if i != self._export_index]
-            is_full = sum(sizes) > MAX_CACHED_BYTES or len(sizes) > 2 * WINDOW_RECORD_COUNT
+            is_full = sum(sizes) > MAX_CACHED_BYTES or len(sizes) > MAX_CACHED_PAYLOAD_COUNT
             if is_full and index != self._export_index:
                 del self._payloads[index]
 
