@@ -40,6 +40,7 @@ from source_tree import (
     set_job_value,
 )
 
+from duotrain.config.job_file import load_job
 from duotrain.launcher.results import summarize_commit_times
 
 POLL_SECONDS = 0.1
@@ -223,11 +224,13 @@ def run_trees(arguments):
         deployment = Deployment(tree, nodes, run_directory, data_directory, identity_directory)
         deployment.public_port = public_port
         deployment.write_files(job_text)
-        if directory not in expected_digests:
-            expected_digests[directory] = tree.compute_reference_digest(
-                run_directory / "job.toml", data_directory, run_directory / "reference"
-            )
         line = measure_run(arguments, deployment, network)
+        paths = run_directory / "job.toml", data_directory, run_directory / "reference"
+        # Under `defer`, the digest depends on the run's plans.
+        is_deferred = load_job(paths[0]).training.straggler_policy == "defer"
+        if is_deferred or directory not in expected_digests:
+            options = ("--replay", run_directory / "orchestrator") if is_deferred else ()
+            expected_digests[directory] = tree.compute_reference_digest(*paths, *options)
         for digest in deployment.list_digests():
             check_digest(digest, expected_digests[directory])
         print(f"{text}{' with HAProxy' * bool(public_port)}: {line}, digest correct", flush=True)

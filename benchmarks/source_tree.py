@@ -49,11 +49,11 @@ class SourceTree:
             raise RuntimeError(f"`duotrain {arguments[0]}` failed: {errors.decode().strip()}")
         return output.decode()
 
-    def compute_reference_digest(self, job_path, data_directory, output_directory):
+    def compute_reference_digest(self, job_path, data_directory, output_directory, *options):
         """Reuse the result in output_directory if there is one."""
         if not read_digest(output_directory):
             paths = "--data-dir", data_directory, "--output-dir", output_directory
-            self.run_command("reference", job_path, *paths)
+            self.run_command("reference", job_path, *paths, *options)
         return read_digest(output_directory)
 
     def generate_identities(self, directory, silo_names):
