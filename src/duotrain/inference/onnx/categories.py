@@ -1,13 +1,14 @@
 """Repeats `CategoryEncoder` in an ONNX graph, from a column's raw text to category indexes."""
 
 import re
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
+from functools import partial
+from typing import NamedTuple
 
-from onnx import helper
+from onnx import TensorProto, helper
 
 from duotrain.config.category_folding import fold_text
-from duotrain.config.category_values import DIGIT_BY_BOOLEAN_CATEGORY, VALUE_TEXT
-from duotrain.config.job import CategoricalSpec
+from duotrain.config.category_values import DIGIT_BY_BOOLEAN_CATEGORY, VALUE_TEXT, CategoryType
 from duotrain.data.categories import (
     AMBIGUOUS_INDEX,
     BIT_TEXT,
@@ -23,8 +24,10 @@ from duotrain.data.cell_forms import (
     PLACEHOLDER,
     SHORT_NUMBER,
     CellForm,
+    find_conflicts,
 )
 from duotrain.inference.onnx.builder import GraphBuilder
+from duotrain.inference.onnx.chunks import add_chunked_map
 from duotrain.inference.onnx.folding import add_folding
 from duotrain.inference.onnx.text import (
     add_bucket_indexes,
@@ -35,42 +38,90 @@ from duotrain.inference.onnx.text import (
 from duotrain.inference.onnx.values import add_value_normalization
 
 
+class _TextRules(NamedTuple):
+    """All that a column's `_Texts` depend on. Columns with equal rules share one subgraph."""
+
+    type: CategoryType | None
+    case_sensitive: bool
+    decodes_escapes: bool
+    parses_values: bool
+    merges_booleans: bool
+
+    @classmethod
+    def from_encoder(cls, encoder: CategoryEncoder) -> "_TextRules":
+        flags = encoder.decodes_escapes, encoder.parses_values, encoder.merges_booleans
+        return cls(encoder.spec.type or None, bool(encoder.spec.case_sensitive), *flags)
+
+
+class _Texts(NamedTuple):
+    """The names of vectors with one element per raw text."""
+
+    folded: str
+    canonical: str
+    is_unreadable: str
+    is_invalid: str
+
+
+_TEXT_TYPES = TensorProto.STRING, TensorProto.STRING, TensorProto.BOOL, TensorProto.BOOL
+
+
 def add_category_indexes(
-    builder: GraphBuilder,
-    spec: CategoricalSpec,
-    raw_texts: str,
-    refused_forms: Collection[CellForm],
-) -> tuple[str, str]:
-    """Return the int64 index of each of `raw_texts`, and whether the text is invalid."""
+    builder: GraphBuilder, columns: Mapping[str, str]
+) -> dict[str, tuple[str, str]]:
+    """Map each column to the int64 index of each of its raw texts, and whether that is invalid."""
+    specs, forms = builder.model.job.data.categorical, builder.model.statistics.column_forms
+    groups: dict[_TextRules, dict[str, CategoryEncoder]] = {}
+    for name in columns:
+        encoder = CategoryEncoder(specs[name])
+        groups.setdefault(_TextRules.from_encoder(encoder), {})[name] = encoder
+    results = {}
+    for rules, encoders in groups.items():
+        vectors, positions = zip(*(_add_unique(builder, columns[n]) for n in encoders), strict=True)
+        parts = add_chunked_map(builder, vectors, _TEXT_TYPES, partial(_add_texts, rules))
+        for name, raw_texts, rows, part in zip(encoders, vectors, positions, parts, strict=True):
+            indexes, is_invalid = _add_encoding(
+                builder, encoders[name], raw_texts, _Texts(*part), find_conflicts(forms, name)
+            )
+            results[name] = (
+                builder.add_node("Gather", indexes, rows),
+                builder.add_node("Gather", is_invalid, rows),
+            )
+    return results
+
+
+def _add_unique(builder: GraphBuilder, raw_texts: str) -> tuple[str, str]:
+    """Return at least one distinct text, and the position of each of `raw_texts` among them."""
     add_node, add_constant = builder.add_node, builder.add_constant
-    # `Tokenizer` needs one text that is not empty.
     raw_texts = add_node("Concat", raw_texts, add_constant(["-"]), axis=0)
     distinct_texts, positions = (
         f"{kind}_{len(builder.nodes)}" for kind in ("distinct", "positions")
     )
     builder.nodes.append(helper.make_node("Unique", [raw_texts], [distinct_texts, "", positions]))
-    positions = add_node("Slice", positions, add_constant([0]), add_constant([-1]))
-    indexes, is_invalid = _add_encoding(
-        builder, CategoryEncoder(spec), distinct_texts, refused_forms
+    return distinct_texts, add_node("Slice", positions, add_constant([0]), add_constant([-1]))
+
+
+def _add_texts(rules: _TextRules, builder: GraphBuilder, raw_texts: str) -> _Texts:
+    add_node = builder.add_node
+    folded_texts, is_unreadable = add_folding(
+        builder, raw_texts, rules.case_sensitive, rules.decodes_escapes
     )
-    return add_node("Gather", indexes, positions), add_node("Gather", is_invalid, positions)
+    is_bit = add_node("Equal", raw_texts, builder.add_constant(BIT_TEXT))
+    texts, is_invalid = folded_texts, add_node("Or", is_unreadable, is_bit)
+    if rules.parses_values:
+        texts, is_refused = _add_normalization(builder, rules, raw_texts, folded_texts)
+        is_invalid = add_node("Or", is_invalid, is_refused)
+    return _Texts(folded_texts, texts, is_unreadable, is_invalid)
 
 
 def _add_encoding(
     builder: GraphBuilder,
     encoder: CategoryEncoder,
     raw_texts: str,
+    derived_texts: _Texts,
     refused_forms: Collection[CellForm],
 ) -> tuple[str, str]:
     add_node, spec = builder.add_node, encoder.spec
-    folded_texts, is_unreadable = add_folding(
-        builder, raw_texts, bool(spec.case_sensitive), encoder.decodes_escapes
-    )
-    is_bit = add_node("Equal", raw_texts, builder.add_constant(BIT_TEXT))
-    texts, is_invalid = folded_texts, add_node("Or", is_unreadable, is_bit)
-    if encoder.parses_values:
-        texts, is_refused = _add_normalization(builder, encoder, raw_texts, folded_texts)
-        is_invalid = add_node("Or", is_invalid, is_refused)
+    folded_texts, texts, is_unreadable, is_invalid = derived_texts
     if spec.values is None:
         if not spec.type:
             is_long_fraction = _add_conjunction(
@@ -124,22 +175,22 @@ def _add_conjunction(builder: GraphBuilder, *tests: tuple[str, re.Pattern[str], 
 
 
 def _add_normalization(
-    builder: GraphBuilder, encoder: CategoryEncoder, raw_texts: str, folded_texts: str
+    builder: GraphBuilder, rules: _TextRules, raw_texts: str, folded_texts: str
 ) -> tuple[str, str]:
     """Repeat `normalize_text`. `folded_texts` keep their case if the column is case-sensitive."""
-    add_node, spec = builder.add_node, encoder.spec
-    if spec.case_sensitive:
+    add_node = builder.add_node
+    if rules.case_sensitive:
         lower_texts, is_unreadable = add_folding(
-            builder, raw_texts, case_sensitive=False, decodes_escapes=encoder.decodes_escapes
+            builder, raw_texts, case_sensitive=False, decodes_escapes=rules.decodes_escapes
         )
     else:
         lower_texts, is_unreadable = folded_texts, builder.add_constant(False)
-    texts, is_invalid = add_value_normalization(builder, lower_texts, spec.type or None)
-    if encoder.merges_booleans:
+    texts, is_invalid = add_value_normalization(builder, lower_texts, rules.type)
+    if rules.merges_booleans:
         texts = add_translation(builder, texts, DIGIT_BY_BOOLEAN_CATEGORY)
-    if spec.case_sensitive:
+    if rules.case_sensitive:
         is_text = add_node("Equal", texts, lower_texts)
-        if spec.type != "text":
+        if rules.type != "text":
             is_value = add_match(builder, texts, VALUE_TEXT.pattern)
             is_text = add_node("And", is_text, add_node("Not", is_value))
         texts = add_node("Where", is_text, folded_texts, texts)

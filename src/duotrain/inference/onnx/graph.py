@@ -27,7 +27,6 @@ from duotrain.config.job import (
     TorchSpec,
     iterate_branch,
 )
-from duotrain.data.cell_forms import find_conflicts
 from duotrain.data.input_summary import get_null_values
 from duotrain.data.rows import FEATURE_FRACTION_BITS, FEATURE_LIMIT
 from duotrain.data.statistics import RAW_VALUE_LIMIT
@@ -101,8 +100,13 @@ def build_onnx_model(model: Model) -> onnx.ModelProto:
     return result
 
 
+def _list_domains(graph: onnx.GraphProto) -> set[str]:
+    subgraphs = (each.g for node in graph.node for each in node.attribute if each.HasField("g"))
+    return {node.domain for node in graph.node}.union(*map(_list_domains, subgraphs))
+
+
 def _create_model(graph: onnx.GraphProto) -> onnx.ModelProto:
-    domains = sorted({node.domain for node in graph.node})
+    domains = sorted(_list_domains(graph))
     return helper.make_model(
         graph,
         producer_name="duotrain",
@@ -177,14 +181,17 @@ def _add_categorical_inputs(builder: GraphBuilder) -> Sequence[_InputPart]:
         return []
     add_node, add_constant = builder.add_node, builder.add_constant
     texts = builder.add_input("categorical", TensorProto.STRING, len(columns))
+    vectors = {
+        name: add_node("Gather", texts, add_constant(column_index), axis=1)
+        for column_index, (name, _) in enumerate(columns)
+    }
+    if builder.model.job.get_rules().folds_categories:
+        encodings = add_category_indexes(builder, vectors)
+    else:
+        encodings = {name: add_legacy_indexes(builder, s, vectors[name]) for name, s in columns}
     parts = []
-    for column_index, (name, spec) in enumerate(columns):
-        column = add_node("Gather", texts, add_constant(column_index), axis=1)
-        if builder.model.job.get_rules().folds_categories:
-            refused_forms = find_conflicts(builder.model.statistics.column_forms, name)
-            indexes, is_invalid = add_category_indexes(builder, spec, column, refused_forms)
-        else:
-            indexes, is_invalid = add_legacy_indexes(builder, spec, column)
+    for name, spec in columns:
+        indexes, is_invalid = encodings[name]
         if name in (builder.model.statistics.untrained_columns or ()):
             null_index = add_constant(get_null_values(builder.model.job)[name])
             indexes = add_node("Clip", indexes, null_index, null_index)
