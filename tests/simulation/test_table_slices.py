@@ -146,3 +146,44 @@ def test_export_takes_the_disk_space_of_the_snapshots():
     ):
         run.check_end()
     assert max(snapshot_counts) > 1
+
+
+def empty_replica(run, name):
+    run.stop_node(name)
+    run.nodes[name].image = DiskImage()
+    run.restart_node(name)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="pruning ignores a replay")
+def test_slow_replay_of_a_spare_keeps_its_loaded_slices():
+    """The spare falls two intervals further behind, which is half of a rotation."""
+    with (
+        use_slices(4),
+        start_run(checkpoint_interval=6, replica_counts=(2, 1, 1)) as run,
+        mock.patch.object(
+            SiloState, "load_checkpoint", autospec=True, side_effect=SiloState.load_checkpoint
+        ) as load_checkpoint,
+    ):
+        run.advance_by(22)
+        start_time = run.world.scheduler.now
+        run.advance_by(6)
+        step_seconds = (run.world.scheduler.now - start_time) / 6
+        empty_replica(run, name := "bank-000.1")
+        run.wait_until(lambda: load_checkpoint.called)
+        run.nodes[name].process.pause(12 * step_seconds)
+        run.wait_until(lambda: load_checkpoint.call_count >= 4, 30)
+    steps = [call.args[2] for call in load_checkpoint.call_args_list]
+    assert steps == list(range(steps[0], steps[-1] + 1, 6))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it replays a whole rotation")
+def test_emptied_bank_replays_at_most_two_intervals_before_the_next_commit():
+    with use_slices(4), start_run(checkpoint_interval=2) as run:
+        run.advance_by(11)
+        step = run.step
+        with mock.patch.object(
+            SiloState, "load_checkpoint", autospec=True, side_effect=SiloState.load_checkpoint
+        ) as load_checkpoint:
+            empty_replica(run, "bank-000.0")
+            run.advance_by(3)
+    assert step - load_checkpoint.call_args_list[0].args[2] <= 4

@@ -1,6 +1,7 @@
 """Clusters with sparse embeddings give the reference's digest, and commit no invalid sketch."""
 
 import shutil
+import sys
 
 import pytest
 
@@ -97,3 +98,25 @@ def test_sketch_that_does_not_decode_is_not_committed(tmp_path):
             assert "embeddings.merchant.weight does not decode" in line
     for server_name in "orchestrator", "helper":
         assert workspace.read_log(server_name)[-1]["step"] == AFFECTED_STEP - 1
+
+
+EXPORT_THREAD_SCRIPT = """
+import asyncio, sys
+from duotrain.cli.main import main
+from duotrain.training.silo_state import SiloState
+
+def write_export(state, directory, *arguments, write=SiloState.write_export):
+    if asyncio._get_running_loop():
+        (directory / "blocked-event-loop").touch()
+    return write(state, directory, *arguments)
+
+SiloState.write_export = write_export
+main()
+"""
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the event loop writes the files")
+def test_export_does_not_block_the_event_loop_of_a_bank(tmp_path):
+    workspace = create_workspace(tmp_path, (100,), {"training": {"steps": 1}})
+    workspace.run_cluster(command_prefix=(sys.executable, "-c", EXPORT_THREAD_SCRIPT))
+    assert not list(workspace.run_directory.glob("*/blocked-event-loop"))

@@ -531,3 +531,15 @@ def test_model_file_must_keep_the_fingerprint_of_its_modules(invoke, tmp_path):
         path = Path("copy.safetensors")
         save_model(path, dataclasses.replace(model, module_fingerprint=fingerprint))
         assert invoke("audit", RUN / BANK, "--model", path).exit_status == expected_status
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the audit only notes what it lacks")
+@pytest.mark.parametrize("defect", ["missing_parties", "unsigned"])
+def test_audit_fails_for_incomplete_or_unsigned_evidence(run, invoke, defect):
+    if defect == "unsigned":
+        shutil.rmtree(RUN / "identities")
+    names = ("orchestrator", "helper", *run.bank_names) if defect == "unsigned" else (BANK,)
+    for name in names:
+        invoke("evidence", RUN / name, "-o", f"{name}.json")
+    options = () if defect == "unsigned" else TRUST_OPTIONS
+    assert invoke("audit", *(f"{name}.json" for name in names), *options).exit_status == 2

@@ -285,3 +285,16 @@ def create_certificate(key, address):
     builder = x509.CertificateBuilder(name, name, key.public_key(), 1, *validity)
     builder = builder.add_extension(x509.SubjectAlternativeName([address]), False)
     return builder.sign(key, hashes.SHA256())
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the log cannot be listed")
+def test_partition_of_a_delta_table_is_refused_if_its_log_is_denied(bucket, tmp_path):
+    def enforce_policy(request):
+        is_allowed = request.args.get("prefix", "table/day=1").startswith("table/day=1")
+        return None if is_allowed else create_error_response("AccessDenied")
+
+    with run_s3_server(enforce_policy) as client:
+        put_object(client, f"{bucket}/table/day=1/a.parquet", PART)
+        put_object(client, f"{bucket}/table/_delta_log/0.json", b"")
+        with pytest.raises(DataError):
+            load_rows(create_job(), fetch_table(f"{bucket}/table/day=1", tmp_path))

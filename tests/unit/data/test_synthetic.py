@@ -56,3 +56,17 @@ def test_invalid_arguments_write_nothing(tmp_path, arguments):
     with pytest.raises(ConfigError):
         write_synthetic(tmp_path, **({"silo_count": 2, "row_count": 10} | arguments))
     assert not list(tmp_path.iterdir())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it uses NumPy's float32 exp")
+def test_rows_do_not_depend_on_the_rounding_of_the_processor(tmp_path, monkeypatch):
+    """NumPy selects its kernels by instruction set, and their last bits differ."""
+
+    def round_up(values, out, compute_exp=np.exp):
+        return np.nextafter(compute_exp(values), np.float32(np.inf), out=out)
+
+    write_synthetic(tmp_path / "first", 1, 100)
+    monkeypatch.setattr(np, "exp", round_up)
+    write_synthetic(tmp_path / "second", 1, 100)
+    first, second = map(pq.read_table, tmp_path.glob("*/data/*.parquet"))
+    assert first.equals(second)

@@ -1,6 +1,8 @@
 """For any raw value, the ONNX graph gives the result of `predict`, or marks that row alone."""
 
 import random
+import subprocess
+import sys
 import unicodedata
 
 import numpy as np
@@ -8,9 +10,11 @@ import pytest
 from onnx.reference import ReferenceEvaluator
 
 from duotrain.config.category_values import CategoryError
+from duotrain.config.run_rules import RunRules
 from duotrain.data.categories import CategoryEncoder
 from duotrain.data.statistics import Statistics
 from duotrain.errors import DataError
+from duotrain.inference.onnx.chunks import CHUNK_TEXT_COUNT
 from duotrain.inference.onnx.folding import MAX_TEXT_LENGTH
 from duotrain.inference.onnx.graph import build_onnx_model
 from duotrain.inference.predict import iterate_scores
@@ -186,3 +190,74 @@ def test_padded_value_of_only_invisible_characters_is_marked():
     compute_indexes, encoder = create_graph('values = ["pos", "\u200b"]')
     assert find_index(encoder, "\u200b  ") == 1
     assert compute_indexes(["\u200b  ", "\u200b", "", " pos "]) == [None, 1, 2, 0]
+
+
+def create_wide_model(column_texts, rules=None):
+    """Return a model whose logit is the sum of each column's index times 2**(16 * column)."""
+    names = [f"c{index:02}" for index in range(len(column_texts))]
+    columns = ", ".join(
+        f"categorical.{name} = {{ {text}, embedding_dim = 1 }}"
+        for name, text in zip(names, column_texts, strict=True)
+    )
+    job = create_job(columns, '{ type = "linear", out_features = 1, bias = false }')
+    tensors = {
+        f"embeddings.{name}.weight": np.arange(float(spec.category_count))[:, None]
+        for name, spec in job.data.categorical.items()
+    }
+    tensors["silo.0.weight"] = 2.0 ** (16 * np.arange(len(names)))[None]
+    job = job.replace_rules(rules or RunRules())
+    return Model(job, tensors, Statistics(np.zeros(0), np.ones(0)), 1)
+
+
+@pytest.mark.parametrize("row_count", [0, 1, CHUNK_TEXT_COUNT - 2, 3 * CHUNK_TEXT_COUNT])
+def test_columns_that_share_a_subgraph_keep_their_own_indexes(row_count):
+    model = create_wide_model([HASHED, LISTED, "buckets = 101"])
+    encoders = [CategoryEncoder(spec) for spec in model.job.data.categorical.values()]
+    rows = [(f"Shop {i}", (" POS", "x", "7")[i % 3], f"00{i % 7}") for i in range(row_count)]
+    inputs = {"categorical": np.array(rows, object).reshape(-1, 3)}
+    (logits,) = create_session(model).run(["logits"], inputs)
+    indexes = np.array([list(map(find_index, encoders, row)) for row in rows]).reshape(-1, 3)
+    np.testing.assert_array_equal(logits, indexes @ model.tensors["silo.0.weight"].T)
+
+
+def measure_column_bytes(rules=None):
+    """Return what one more column adds to the file."""
+    models = (create_wide_model(["buckets = 2"] * count, rules) for count in (1, 2))
+    small_bytes, large_bytes = (build_onnx_model(model).ByteSize() for model in models)
+    return large_bytes - small_bytes
+
+
+def test_further_column_does_not_repeat_the_tables():
+    assert measure_column_bytes() < 5000
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each column has its own patterns")
+def test_further_column_of_an_earlier_release_does_not_repeat_the_patterns():
+    assert measure_column_bytes(RunRules.from_setup_version(2)) < 5000
+
+
+LONG_TEXT_PROGRAM = """
+import sys
+import numpy as np
+import onnxruntime
+
+session = onnxruntime.InferenceSession(sys.argv[1])
+texts = [["x" * 1000], *([f"shop {index}"] for index in range(6000))]
+assert session.run(["is_valid"], {"categorical": np.array(texts, object)})[0].all()
+print(open("/proc/self/status").read().split("VmHWM:")[1].split()[0])
+"""
+
+
+def test_long_text_does_not_multiply_the_memory_of_other_rows(tmp_path):
+    """With one character matrix for all rows, the call takes over 1 GB."""
+    path = tmp_path / "model.onnx"
+    path.write_bytes(build_onnx_model(create_wide_model([HASHED])).SerializeToString())
+    peak_kilobytes = int(subprocess.check_output([sys.executable, "-c", LONG_TEXT_PROGRAM, path]))
+    assert peak_kilobytes < 500_000
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the graph rewrites fewer notations")
+def test_graph_scores_every_notation_that_predict_scores(hashed_graph):
+    compute_indexes, encoder = hashed_graph
+    texts = [text for _, text in list_pairs(RARE_SPELLINGS)]
+    assert compute_indexes(texts) == encoder.encode_cells(texts)

@@ -185,3 +185,11 @@ def test_columns_with_values_keep_their_weights(tmp_path, optimizer, has_silo_la
         model = neutralize_untrained_columns(read_model(model_path))
         assert model.statistics.untrained_columns == ()
         assert compute_model_digest(model.tensors) == expected_digest
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="release 0.1.0 did not record them")
+def test_untrained_columns_of_release_0_1_0_are_found_before_a_layer_norm(tmp_path):
+    options = {"silo": [{"type": "layer_norm"}, {"type": "linear", "out_features": 8}]}
+    model_path = train_model(tmp_path, OPTIMIZERS[0], True, COLUMNS, **options)
+    remove_column_record(model_path)
+    assert set(list_neutralized_columns(model_path) or ()) == set(COLUMNS)

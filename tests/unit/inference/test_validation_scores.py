@@ -11,7 +11,9 @@ from duotrain import api
 from duotrain.config.job import LinearSpec
 from duotrain.model_file import read_model
 from duotrain.nn.float_model import iterate_layers
-from duotrain.nn.losses import compute_losses
+from duotrain.nn.losses import compute_losses, compute_scores
+from duotrain.nn.metrics.sub_bins import refine_summary
+from duotrain.nn.metrics.summary import compute_metrics, summarize_scores
 from duotrain.training.model import SplitModel
 from duotrain.training.released_scores import ReleasedScores
 from duotrain.training.silo_rows import silo_profile
@@ -145,3 +147,16 @@ def test_memory_of_a_validation_does_not_grow_with_its_rows(tmp_path):
         assert tracemalloc.get_traced_memory()[0] < 2 * 100 * ROW_COUNT
     finally:
         tracemalloc.stop()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the margin ignores a row's norm")
+def test_bounds_enclose_the_metrics_of_rows_with_a_huge_input(tmp_path):
+    run = TrainedRun(tmp_path, "private")
+    run.model.tensors["server.0.weight"][:, 0] = 0
+    run.chunk.rows.numeric[:, 0] = 4000 * 2**16
+    job, labels, key_arrays = run.model.job, run.chunk.rows.labels, []
+    rounded = run.score_rows().compute_fixed_point_logits(run.chunk)
+    summary = summarize_scores(job, rounded, labels, key_arrays)
+    metrics = compute_metrics(job, refine_summary(job, summary, key_arrays))
+    logits, _ = compute_logits_and_error_bounds(run.model, run.chunk.rows)
+    check_ranking_bounds(metrics, compute_scores(job.model.loss, logits), run.labels)

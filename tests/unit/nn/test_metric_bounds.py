@@ -4,6 +4,7 @@ import itertools
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from duotrain.config.job_file import parse_job
 from duotrain.config.run_rules import RunRules
@@ -15,6 +16,7 @@ from duotrain.nn.metrics.metric_bounds import BOUND_NAMES, compute_logit_margins
 from duotrain.nn.metrics.reduced_summary import reduce_histogram
 from duotrain.nn.metrics.sub_bins import refine_summary
 from duotrain.nn.metrics.summary import compute_metrics, get_sums_size, summarize_scores
+from duotrain.training.best_validation import Candidate
 from support.ranking_oracle import check_ranking_bounds, compute_ranking_metrics
 
 CENTERS = [0, 0.3, -4, 12, -28, 28, 36, 60, -508, -745, 1020, -1e9]
@@ -132,3 +134,25 @@ def test_early_stopping_counts_only_what_the_bounds_prove(values, radius, expect
 def test_printed_bounds_are_rounded_outward():
     metrics = {"row_count": 1200, "recall": 0.5, "recall_lower": 0.49999, "recall_upper": 0.50001}
     assert format_metrics(metrics) == "row_count 1,200, recall 0.5000 (0.4999 to 0.5001)"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="equal bounds allow an improvement")
+def test_constant_metric_with_wide_bounds_stops_the_run():
+    job, state = create_job(stopping_metric="roc_auc"), create_early_stopping_state()
+    metrics = {"roc_auc": 0.8, "roc_auc_lower": 0.78, "roc_auc_upper": 0.82}
+    for _ in range(100):
+        state, should_stop = update_early_stopping(job, state, metrics)
+    assert should_stop
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="one compares estimates, the other bounds"
+)
+def test_release_best_selects_the_best_step_of_early_stopping():
+    job, state = create_job(stopping_metric="roc_auc"), create_early_stopping_state()
+    job = replace(job, validation=replace(job.validation, release_best="roc_auc"))
+    first = {"roc_auc": 0.8, "roc_auc_lower": 0.7, "roc_auc_upper": 0.9}
+    second = {"roc_auc": 0.79, "roc_auc_lower": 0.789, "roc_auc_upper": 0.791}
+    state, _ = update_early_stopping(job, state, first)
+    is_improvement = update_early_stopping(job, state, second)[0][0] > state[0]
+    assert Candidate(1, first, np.zeros(0)).is_exceeded_by(job, second) == is_improvement

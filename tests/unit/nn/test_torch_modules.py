@@ -28,6 +28,7 @@ from duotrain.model_file import (
     save_model,
 )
 from duotrain.nn.pytorch.inspection import create_module_source, describe_module
+from duotrain.nn.pytorch.module_fingerprint import compute_module_fingerprint
 from duotrain.reference.fixed_point import run_reference
 from support.cluster_harness import create_table, create_workspace
 from support.module_examples.layers import (
@@ -387,3 +388,29 @@ def test_file_with_tied_weights_loads_in_pytorch(tmp_path):
     path.write_bytes(before + bytes(len(bias)) + after)
     with pytest.raises(ConfigError, match="do not match its digest"):
         read_model(path)
+
+
+class ClampedLinear(nn.Linear):
+    limit = 100.0
+
+    def forward(self, inputs):
+        return super().forward(inputs.clamp(max=self.limit))
+
+
+class LooselyClampedLinear(ClampedLinear):
+    limit = 1000.0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the probes' inputs end at 32")
+def test_fingerprint_differs_for_code_that_differs_only_on_large_inputs():
+    def compute_fingerprint(factory):
+        name = f"{factory.__module__}:{factory.__name__}"
+        job = parse_job(f"""
+            model.silo = [{{ type = "torch", factory = "{name}", out_features = 1 }}]
+            model.server = []
+            training = {{ batch_size = 8, steps = 1 }}
+            data = {{ label = "y", numeric = ["x"] }}
+        """)
+        return compute_module_fingerprint(job)
+
+    assert compute_fingerprint(ClampedLinear) != compute_fingerprint(LooselyClampedLinear)

@@ -49,3 +49,22 @@ for start, stop, flags in re.findall(r"(?ms)^(\\w+)-(\\w+) .*?^VmFlags:(.*?)$", 
 )
 def test_heap_requests_huge_pages():
     assert b"hg" in subprocess.check_output([sys.executable, "-c", HUGE_PAGE_PROGRAM]).split()
+
+
+FREEING_PROGRAM = """
+import numpy as np
+import psutil
+from duotrain.ring.allocator import tune_allocator
+
+tune_allocator()
+start_bytes = psutil.Process().memory_info().rss
+arrays = [np.ones(1 << 16) for _ in range(200)]
+del arrays
+print(psutil.Process().memory_info().rss - start_bytes)
+"""
+
+
+@pytest.mark.skipif(platform.libc_ver()[0] != "glibc", reason="the settings are glibc's")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="up to 256 MiB stay resident")
+def test_memory_of_a_burst_of_allocations_is_returned():
+    assert int(subprocess.check_output([sys.executable, "-c", FREEING_PROGRAM])) < 2**25

@@ -1,5 +1,6 @@
 """Continued runs, added categories, best weights and evaluations, in central training."""
 
+import contextlib
 import itertools
 import json
 from dataclasses import replace
@@ -308,3 +309,33 @@ def test_replay_of_a_stored_run_lets_the_added_validation_compete(tmp_path):
     paths = workspace.data_directory, workspace.run_directory
     kinds = ["step", "export", "validation", "export"]
     assert run_reference(stored_job, *paths, 6, last_kinds=kinds)["best_step"] == 6
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the conversion clamps the velocity")
+def test_large_momentum_is_kept_or_refused_under_a_lower_class_weight(tmp_path):
+    """The first run's gradient is over 100,000, and the second run's own is below 1."""
+
+    def create_rows(limit):
+        return pa.table({"x": np.linspace(-limit, limit, 600), "is_fraud": [1] * 599 + [0]})
+
+    def set_class_weight(weight, scale):
+        loss = {"type": "bce", "pos_weight": weight}
+        return {"model": {"loss": loss}, "precision": {"gradient_scale": scale}}
+
+    job = {
+        "data": {"numeric": ["x"], "log1p": [], "standardize": False},
+        "model": {"silo": [], "server": [{"type": "linear", "out_features": 1}]},
+        "training": {"steps": 2, "optimizer": {"type": "sgd", "lr": 1e-7, "momentum": 0.5}},
+    }
+    job = merge_jobs(job, set_class_weight(1000, 1024))
+    first = create_workspace(tmp_path, (600,), job, create_rows(500))
+    train_centrally(first, steps=0)
+    initial_weights = read_weights(first)
+    train_centrally(first, steps=1)
+    weights = read_weights(first)
+    write_silos(first.data_directory, create_rows(1), (600,))
+    second = create_next_workspace(first, job, first.run_directory, set_class_weight(1, 1), 1)
+    with contextlib.suppress(ConfigError):
+        train_centrally(second)
+        expected = weights + 0.5 * (weights - initial_weights)
+        np.testing.assert_allclose(read_weights(second), expected, atol=1e-5)
