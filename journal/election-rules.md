@@ -104,3 +104,7 @@ Each run had the reference's digest. The simulation has no such noise. These are
 | Its standby is isolated | 0.84, 0.84 | 0.84, 0.93 |
 
 The last row shows the extra round trip to the banks. The smaller gaps were not traced, and may come from the moment of the fault within a step.
+
+In the runs with emulated links, the median gap between commits was 0.17, 0.26 and 0.29 s before, and 0.26, 0.28 and 0.18 s now. A commit has no new message or fsync.
+The final rules passed 100 further combined schedules of the simulation, and four small jobs on real processes with 58 emulated power losses, whose models were the reference's.
+The main job at full size was not run.
