@@ -115,7 +115,6 @@ main()
 """
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the event loop writes the files")
 def test_export_does_not_block_the_event_loop_of_a_bank(tmp_path):
     workspace = create_workspace(tmp_path, (100,), {"training": {"steps": 1}})
     workspace.run_cluster(command_prefix=(sys.executable, "-c", EXPORT_THREAD_SCRIPT))
