@@ -13,6 +13,7 @@ database, and classifies that errno. After a failed fsync it rewrites the databa
 pages of the write-ahead log. Treating every I/O error as transient was rejected, because a restart after EIO can read
 data that never reached the disk.
 
-**Cost.** A 1 MiB write after an error. If space returns between the two attempts, the error is still final.
+**Cost.** A 1 MiB write after an error. If space returned between the two attempts, the error was still final. For an fsync, the server now rewrites the database
+in that case too, which is safe after EIO as well, and a failure of that rewrite is final (`test_failed_fsync_is_repaired_if_space_has_returned_since`).
 
 **Test.** `tests/unit/commit/test_storage_faults.py::test_sqlite_errors_are_classified_by_their_errno`

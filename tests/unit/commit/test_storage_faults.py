@@ -9,6 +9,7 @@ import subprocess
 import threading
 from contextlib import closing
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 
@@ -492,3 +493,17 @@ async def test_a_record_that_the_helper_has_not_confirmed_is_kept(pair, is_offer
         shutil.rmtree(pair.directories[0])
     await pair.restart()
     assert [read_history(path).entries[-1].record for path in pair.directories] == [record, record]
+
+
+@run_with_pair
+async def test_failed_fsync_is_repaired_if_space_has_returned_since(pair, monkeypatch):
+    error = sqlite3.OperationalError("disk I/O error")
+    error.sqlite_errorcode = sqlite3.SQLITE_IOERR_FSYNC
+    record = await pair.stage_record("step")
+    with monkeypatch.context() as patches:
+        patches.setattr(database.ChainDatabase, "_update_prune_index", Mock(side_effect=error))
+        errors = await collect_commit_errors(pair, record)
+    assert all(isinstance(item, SessionError) for item in errors)
+    await pair.connect()
+    await pair.commit_kinds("step")
+    assert ("orchestrator", "repair_chain") in pair.recoveries

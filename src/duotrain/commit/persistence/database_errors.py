@@ -48,6 +48,11 @@ def is_failed_fsync(error: BaseException | None) -> bool:
     return code == sqlite3.SQLITE_IOERR_FSYNC or is_failed_fsync(error.__context__)
 
 
+def is_transient_fsync_failure(error: StorageError) -> bool:
+    """Return whether an fsync failed in SQLite, and the probe's fsync then succeeded."""
+    return getattr(error.__cause__, "sqlite_errorcode", None) == sqlite3.SQLITE_IOERR_FSYNC
+
+
 def _probe_resources(path: Path) -> None:
     """Repeat SQLite's system calls on a new file, because `sqlite3` does not expose errno."""
     with ExitStack() as cleanup:

@@ -16,7 +16,7 @@ import msgspec
 
 from duotrain.commit.chain import Entry, StoredChain, check_link, create_entry, get_head_hash
 from duotrain.commit.errors import InvalidChainError, SessionError
-from duotrain.commit.persistence.database_errors import is_failed_fsync
+from duotrain.commit.persistence.database_errors import is_failed_fsync, is_transient_fsync_failure
 from duotrain.commit.persistence.disk import ServerDisk
 from duotrain.commit.persistence.payload_store import PayloadStore, RecoveryCallback
 from duotrain.commit.persistence.retention import RetainedEntries
@@ -326,6 +326,11 @@ class Store:
             if is_failed_fsync(error):  # The kernel may have dropped pages of earlier writes.
                 self.damage = "an fsync of the database failed"
             raise
+        except StorageError as error:
+            if self.damage is not None or not is_transient_fsync_failure(error):
+                raise
+            self.damage = "an fsync of the database failed"
+            raise self._create_damage_error() from error
 
     def _update_retention(self) -> None:
         pending_digests = self._pending.header.payload_digests.values() if self._pending else ()
