@@ -155,7 +155,7 @@ class World:
             [Replica(self, index, replica) for replica in range(1 + (remedy == "replica"))]
             for index in range(silo_count)
         ]
-        self._ledger = SimpleNamespace(record_count=1)
+        self._ledger = SimpleNamespace(get_record_hash=lambda index: b"", record_count=1)
         silos = SimpleNamespace(names=names, links=self._links, layout=self._layout)
         silos.validation_counts = [VALIDATION_BATCH_COUNT * BATCH_SIZE // silo_count] * silo_count
         monitor = SimpleNamespace(record_event=lambda event, **fields: None)

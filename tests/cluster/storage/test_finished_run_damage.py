@@ -63,6 +63,7 @@ def test_restore_in_place_drops_the_validations_of_another_run(tmp_path):
     earlier.run_cluster(stop_step=1)
     directory = workspace.run_directory / "bank-000"
     directory.mkdir(parents=True)
+    (workspace.run_directory / "local.lock").touch()
     shutil.copy(earlier.run_directory / "bank-000" / "validation.jsonl", directory)
     workspace.run_cluster()
     for name, expected in ("validation", [2, 4, 6]), ("validation-before-rewind", [1]):
