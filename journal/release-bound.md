@@ -47,6 +47,19 @@ The thresholds come from 556 jobs that ignored the bound, on the benchmark gener
 
 Smaller models with 250 effective steps stayed at 0.61 or below. At a minimum of 250, 269 more of them reached 0.62.
 
+With the final bound, each job got exactly its minimum of fraud rows. Three jobs diverged and have no result. The benchmark tables are `synth --rows 1200000 --fraud-rate 0.01` with the profiles
+`benchmark` and `many-silos`.
+
+| Table | `--seeds` | Jobs | Median AUC | Largest AUC | Largest share above a cosine of 0.9 | Its largest excess over the controls' |
+|---|---|---|---|---|---|---|
+| 64 columns | 0 150 | 149 | 0.53 | 0.67 | 0.1% | 0.1 points |
+| 64 columns, `--max-cost 1.5e11` | 1000 1050 | 50 | 0.53 | 0.69 | 0.1% | 0.1 points |
+| 16 columns | 0 120 | 118 | 0.51 | 0.57 | 1.1% | 0.5 points |
+| Card transactions | 0 80 | 80 | 0.51 | 0.55 | 13.8%, and 14.2% of its controls | 1.4 points |
+
+So the target of 2% holds only for the excess. Fraud rows with few columns resemble each other, and a unit that detects them resembles rows that it never saw.
+The AUC's margin is small: its standard error is about 0.01, so a longer search will probably pass 0.7. A higher count for many passes would soon refuse the recommended job on the card data.
+
 The recommended job, with 6,928 fraud rows and 34 passes, had an AUC of 0.50 on the card data and 0.59 on the benchmark data, and no cosine above 0.9. It needs 3,107 rows
 on the card data, where the banks beside the largest have about 4,500. On 54 million training rows it needs 12,953.
 
@@ -55,10 +68,11 @@ row's bin is a membership test with an AUC of 0.99 for 3 rows, 0.79 for 100 and 
 
 ## Wrong guesses
 
-- **Large rates were not the worst case.** 113 jobs with rates of 0.02 to 10 and batches of 16 to 128 reached 0.61 at the bound. Memorization was: AdamW, three hidden
+- **Large rates were not the worst case for membership.** 113 jobs with rates of 0.02 to 10 and batches of 16 to 128 reached 0.61 at the bound. Memorization was: AdamW, three hidden
   layers and 15 passes gave 0.81 with 1,200 fraud rows. The first formula, 1,000 times the fourth root of the passes, was raised after that result.
 - **Enough rows did not suffice.** With 16 columns and 512 units, SGD and `pos_weight = 1700` gave 2.0% of the members a cosine above 0.9, against 0.5% of the controls. In 72 jobs
   aimed at this, the excess was 2.7% where one row's update was 5.7, up to 1.3% from 0.25 to 1, and at most 0.7% below. That added the limit on the update.
+  With it, 96 such jobs had an excess of at most 1.4 points.
 - **A floor of 500 rows** refused 130,000 rows at 2% fraud in two banks for a model of 73 parameters, and the measurements gave no reason for it.
 
 ## What remains

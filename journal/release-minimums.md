@@ -1,5 +1,7 @@
 # The minimum steps and rows of a private release
 
+[One bound](release-bound.md) has since added the effective steps and the class counts to these minimums.
+
 ## Problem
 
 The initial weights are public, so a released model is a sum of gradients. One step gave other banks' fraud rows with a cosine of 0.99.
