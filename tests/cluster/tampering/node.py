@@ -161,9 +161,9 @@ def install_recorders(record_event) -> None:
         original(database, start_index, entries, *arguments)
 
     @wrap_function(ChainDatabase, "_update_prune_index")
-    def update_prune_index(original, database, *arguments):
-        record_event("prune", index=arguments[-1])
-        original(database, *arguments)
+    def update_prune_index(original, database, prune_index, *arguments):
+        record_event("prune", index=prune_index)
+        original(database, prune_index, *arguments)
 
     @wrap_function(SiloHeadStore, "accept_record")
     def accept_record(original, store, record):
