@@ -11,7 +11,6 @@ pytestmark = pytest.mark.cluster
 @pytest.mark.parametrize("name", ["d26514a/rewound", "d26514a/server_only_rewound"])
 def test_pending_approval_needs_one_new_rewind(name, tmp_path):
     workspace, expected = extract_run(f"{name}_pending_approval", tmp_path), RUNS[name]
-    cause = "rewind of this private run" if "server_only" in name else "The servers lack record"
-    approve_requested_rewind(workspace, cause)
+    approve_requested_rewind(workspace, "The servers lack record")
     workspace.run_cluster(stop_step=expected["stop_step"])
     check_run(workspace, expected["stop_digest"])

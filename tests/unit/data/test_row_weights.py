@@ -27,6 +27,7 @@ from duotrain.protocol.release_policy import RunTerms, check_setup_minimums, is_
 from duotrain.training.central.plain_rows import RowInputs, add_chunk_terms, create_central_model
 from duotrain.training.central.row_pool import RowPool
 from duotrain.training.setup_results import (
+    _get_weight_span,
     count_setup_words,
     decode_weight_totals,
     reduce_setup_sum,
@@ -141,7 +142,7 @@ def test_banks_learn_no_weight_sum_above_the_minimum(row_count, excess, expected
     """With weights of 1 for fraud and 10 for other rows, the sum would count the fraud rows."""
     job, min_sum = create_job(data={"weight": "w"}), row_count << 14
     words = np.zeros(count_setup_words(job), np.int64)
-    words[-4:-1] = row_count, row_count, min_sum + excess
+    words[_get_weight_span(job)] = row_count, row_count, min_sum + excess
     released = run_immediately(reduce_setup_sum(PlainEngine(), job, words))
     assert decode_weight_totals(job, released) == (row_count, row_count, min_sum + expected_excess)
 
