@@ -3,9 +3,10 @@
 **Problem.** Independent tests of 0c1e8b0 found about twenty inputs that gave a wrong model or score without a message. Most had one cause:
 a cell was classified alone, by a list of notations, and whatever the list lacked was text. Others were warnings about data that was certainly wrong.
 
-**Compatibility.** A new category version would have changed hashes, ONNX graphs and warm starts. Every fix here only turns a value into a refusal, or a refusal
-into a value, so the category version stays 4. The refusals belong to setup version 7, so a stored run reads its files as before. `predict` applies them to every model,
-because a wrong score is wrong under any version.
+**Compatibility.** A new category version would have changed hashes, ONNX graphs and warm starts. The category version stays 4, and the new readings and refusals belong to setup version 7.
+
+The first version applied them in `predict` to every model, on the guess that each only turned a value into a refusal or the reverse. That was wrong: a date format that now matched, `min_years` and a downloaded
+options file changed stored models' scores, and some refusals had no remedy. Now the model's rules decide, and a warm start inherits them as `reader_version`. Inferring them from the run's setup version failed for a chain of warm starts.
 
 ## A key that follows the label
 
@@ -31,6 +32,8 @@ The first version still leaked. A silo whose table is refused tries earlier setu
 | **At scoring, compare with the trained column** | A column of only dates or only durations refuses every other form. It needs no notation |
 | **In training, count each column's date-like texts** | Three numbers that form a date, or a day and a year around any word. Refused at 90% of the texts with digits, and 10% of all texts |
 
+Version numbers and weeks also have these shapes, so a two-digit year or an unknown word needs 20 different days, and two different words. A monthly `1.3.24` therefore stays text.
+
 The census reads 256 distinct cells of each batch, so it does not depend on the row order or on one placeholder. It also finds card numbers that a spreadsheet cut to 15 digits.
 
 For two-digit years, refusing every `%y` would have broken Oracle's default export of recent dates. A future year is refused instead, and `min_years` gives the century.
@@ -39,7 +42,8 @@ The clock decides only whether a cell is refused, never its value.
 ## Copies
 
 Equal bytes prove a copy, except in tiny files: Spark writes equal empty parts. So the limit is 20 rows. The existing estimates of repeated rows find a copy in another format or order, and refuse
-at 90%. A smaller overlap stays a warning, because recurring payments have equal inputs.
+at 90%. A smaller overlap stays a warning, because recurring payments have equal inputs. Refusing every repeated range of 20 rows refused a monthly batch of standing orders,
+so a range must be a quarter of the table and directly follow its original. Different split keys or partition values prove that rows differ.
 
 ## Cost
 

@@ -296,11 +296,11 @@ def read_runnable_model(path: Path, allowed_factories: Collection[str]) -> Model
 def resolve_run_rules(job: Job, setup_version: int) -> Job:
     """Return `job` with the rules of a run of `setup_version`.
 
-    From version 3, a warm start keeps the category version with which its file was trained.
+    From version 3, a warm start keeps the rules for cells with which its file was trained.
     """
     rules = RunRules.from_setup_version(setup_version)
     if rules.inherits_from_warm_start and job.model.warm_start is not None:
-        rules = RunRules(setup_version, read_model(Path(job.model.warm_start)).job.category_version)
+        rules = rules.inherit_cell_rules(read_model(Path(job.model.warm_start)).job.get_rules())
     return job.replace_rules(rules)
 
 

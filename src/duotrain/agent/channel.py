@@ -6,6 +6,7 @@ so that a bank can join or leave while the others keep running.
 
 import asyncio
 import contextlib
+import math
 import socket
 from collections.abc import Iterator
 from datetime import UTC, datetime
@@ -92,8 +93,11 @@ class Channel:
         self._socket.close()
 
 
-async def open_channel(member: Member, server_name: str) -> Channel:
+async def open_channel(
+    member: Member, server_name: str, max_handshake_seconds: float = math.inf
+) -> Channel:
     """Connect to the agent of `server_name`, or raise NetworkError."""
+    timeout_seconds = min(max_handshake_seconds, TIMEOUT_SECONDS)
     expiry_time = read_expiry_time(decode_certificate(member.credential.certificate), member.name)
     if expiry_time < (now := datetime.now(UTC)):
         raise PeerRefused(describe_expiry(member.name, expiry_time, now))
@@ -101,8 +105,8 @@ async def open_channel(member: Member, server_name: str) -> Channel:
     path = Router(member.consortium, is_silo=member.role == "silo").find_path(address)
     sock, context = await path.open_socket(), member.pinned_certificates.client_context
     with path.record_failure(sock):
-        with _translate_errors(PeerRefused):
-            async with asyncio.timeout(TIMEOUT_SECONDS):
+        with _translate_errors(PeerRefused, timeout_seconds):
+            async with asyncio.timeout(timeout_seconds):
                 channel = Channel(member, await open_tls_socket(sock, context, path.tls_name))
         if channel.peer_name != server_name:
             channel.close()
@@ -121,12 +125,15 @@ async def accept_channel(member: Member, sock: socket.socket) -> Channel:
 
 
 @contextlib.contextmanager
-def _translate_errors(tls_error_type: type[ConnectionClosed] = ConnectionClosed) -> Iterator[None]:
+def _translate_errors(
+    tls_error_type: type[ConnectionClosed] = ConnectionClosed, timeout_seconds: float | None = None
+) -> Iterator[None]:
     """A server's alert follows the client's handshake, and may be due to a pending reload."""
     try:
         yield
     except TimeoutError:
-        raise ConnectionClosed(f"no answer within {TIMEOUT_SECONDS:.0f} s") from None
+        seconds = timeout_seconds or TIMEOUT_SECONDS
+        raise ConnectionClosed(f"no answer within {seconds:.0f} s") from None
     except ProtocolError as error:
         raise tls_error_type(str(error)) from None
     except (OSError, EOFError, RuntimeError):  # uvloop raises RuntimeError once it has closed.

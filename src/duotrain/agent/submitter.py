@@ -5,7 +5,7 @@ import contextlib
 import re
 import secrets
 import time
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
@@ -27,6 +27,7 @@ from duotrain.system.concurrency import run_first
 TIMEOUT_SECONDS = 30.0
 CONFIRMATION_TIMEOUT_SECONDS = 10.0
 RETRY_DELAY_SECONDS = 0.25
+MIN_HANDSHAKE_TIMEOUT_SECONDS = 3.0
 
 
 def create_submissions(
@@ -100,9 +101,10 @@ async def confirm_statements(member: Member, statements: Sequence[Statement]) ->
 
     async def send_to_server(name: str) -> None:
         for start in range(0, len(signed), MAX_BATCH_LENGTH):
-            while True:
+            for timeout_seconds in _iterate_handshake_timeouts():
                 try:
-                    with contextlib.closing(await open_channel(member, name)) as channel:
+                    channel = await open_channel(member, name, timeout_seconds)
+                    with contextlib.closing(channel):
                         batch = signed[start : start + MAX_BATCH_LENGTH]
                         await channel.send_message(SubmitRequest(batch))
                         if await channel.receive_message() == SubmitReply():
@@ -120,16 +122,26 @@ async def confirm_statements(member: Member, statements: Sequence[Statement]) ->
     return False
 
 
+def _iterate_handshake_timeouts() -> Iterator[float]:
+    """Yield timeouts that grow with the elapsed time, so that a slow agent still succeeds.
+
+    The first ones leave time for the next IP address if a frozen proxy accepts the connection.
+    """
+    start_time = time.monotonic()
+    while True:
+        yield MIN_HANDSHAKE_TIMEOUT_SECONDS + time.monotonic() - start_time
+
+
 async def _send_request(member: Member, request: SubmitRequest) -> None:
     """Send nothing until both agents answer, so that an outage rarely leaves the result open."""
     deadline, may_be_stored = time.monotonic() + TIMEOUT_SECONDS, False
-    while True:
+    for timeout_seconds in _iterate_handshake_timeouts():
         name = ""
         try:
             with contextlib.ExitStack() as stack:
                 channels = {}
                 for name in member.agent_addresses:
-                    channels[name] = await open_channel(member, name)
+                    channels[name] = await open_channel(member, name, timeout_seconds)
                     stack.callback(channels[name].close)
                 for name in channels:
                     was_stored, may_be_stored = may_be_stored, True

@@ -82,7 +82,7 @@ def generate_keys(
     needs_identity = rotate or (certificate_path and not key_path)
     accepts_identity = writes_request or certificate_path or passphrase
     if needs_identity or (accepts_identity and has_identity(directory)):
-        current = load_identity(directory)
+        current = load_identity(directory, is_administrator=True)
     else:
         current = generate_identity(name, directory, timedelta(days=days), passphrase)
     if current.name != name:

@@ -5,7 +5,6 @@ from collections.abc import Iterator
 import pyarrow as pa
 
 from duotrain.config.category_values import REGIONAL_DATE_PATTERN
-from duotrain.config.run_rules import RunRules
 from duotrain.data.profiling.profile import SuspectForm
 from duotrain.data.readers.category_forms import find_matches, find_rounded_cells
 
@@ -25,15 +24,6 @@ _PATTERNS: dict[SuspectForm, str] = {
         r"|[\x{2018}\x{2019}]|\\\\"
     ),
 }
-
-
-def hashes_stored_notation(rules: RunRules) -> bool:
-    """Return whether a category keeps the quotes of `="007"`, and nine digits of an INT96 time.
-
-    Release 0.1.0 hashed them. Warm starts from its models in the next three releases did not.
-    """
-    is_in_between = rules.has_tagged_setup and not rules.checks_tables_strictly
-    return not (rules.uses_canonical_text or is_in_between)
 
 
 def find_suspect_forms(

@@ -22,11 +22,40 @@ class RunRules(msgspec.Struct, frozen=True):
     setup_version: SetupVersionNumber = SETUP_VERSION
     category_version: CategoryVersionNumber = CATEGORY_VERSION
     """Selects the mapping of cells to category indexes. A warm start keeps that of its file."""
+    reader_version: SetupVersionNumber | msgspec.UnsetType = msgspec.UNSET
+    """The setup version whose reading of cells a warm start inherits, if it is an earlier one."""
 
     @classmethod
     def from_setup_version(cls, setup_version: int) -> "RunRules":
         """Return the rules of a run without a warm start."""
         return cls(setup_version, _CATEGORY_VERSION_BY_SETUP_VERSION[setup_version])
+
+    def inherit_cell_rules(self, model_rules: "RunRules") -> "RunRules":
+        """Return the rules of a warm start from a model with `model_rules`."""
+        if not self.inherits_from_warm_start:
+            return self
+        is_inherited = self.checks_tables_strictly and not model_rules.reads_cells_strictly
+        reader_version = model_rules.get_reader_version() if is_inherited else msgspec.UNSET
+        return RunRules(self.setup_version, model_rules.category_version, reader_version)
+
+    def get_reader_version(self) -> int:
+        return self.setup_version if self.reader_version is msgspec.UNSET else self.reader_version
+
+    @property
+    def hashes_stored_notation(self) -> bool:
+        """Whether a category keeps the quotes of `="007"`, and nine digits of an INT96 time.
+
+        Release 0.1.0 hashed them. Warm starts from its models in the next three releases did not.
+        """
+        return not self.uses_canonical_text and not 2 <= self.get_reader_version() <= 6
+
+    @property
+    def reads_cells_strictly(self) -> bool:
+        """Whether date formats follow the header and `min_years`, and doubtful inputs are refused.
+
+        It also covers the options file of a table in S3, and the nanoseconds of INT96 times.
+        """
+        return self.get_reader_version() >= 7
 
     @property
     def uses_canonical_text(self) -> bool:
@@ -160,7 +189,7 @@ class RunRules(msgspec.Struct, frozen=True):
 
     @property
     def checks_tables_strictly(self) -> bool:
-        """Whether copied rows, doubtful keys and dates, and unused date formats are refused."""
+        """Whether copied rows and doubtful split keys are refused."""
         return self.setup_version >= 7
 
     @property

@@ -68,7 +68,7 @@ def list_compared_columns(job: Job) -> list[str]:
 
 
 def find_conflicts(
-    column_forms: Collection[ColumnForm], name: str, is_strict: bool = True
+    column_forms: Collection[ColumnForm], name: str, is_strict: bool
 ) -> dict[CellForm, CellForm]:
     """Map each form that the column must not have to the one of its forms that excludes it.
 

@@ -91,7 +91,7 @@ def _get_output_field(field: pa.Field) -> pa.Field:
 def _format_column(column: pa.ChunkedArray) -> pa.ChunkedArray:
     """Put an apostrophe before each formula, and write whole numbers without an exponent."""
     if pa.types.is_floating(column.type):  # pandas stores an integer column with nulls as floats.
-        return _format_floats(column.cast(pa.float64()))
+        return _format_floats(column)
     if isinstance(column.type, pa.UuidType):
         return format_uuids(column)
     if isinstance(column.type, pa.BaseExtensionType):
@@ -109,11 +109,13 @@ def _format_column(column: pa.ChunkedArray) -> pa.ChunkedArray:
 
 def _format_floats(column: pa.ChunkedArray) -> pa.ChunkedArray:
     """Give each cell a notation that depends on no other cell. NaN is null."""
-    column = pc.if_else(pc.is_nan(column), None, column)
-    is_integer = pc.and_(pc.equal(pc.floor(column), column), pc.less(pc.abs(column), 2.0**63))
-    integers = pc.if_else(is_integer, column, None).cast(pa.int64())
+    numbers = column.cast(pa.float64())
+    is_integer = pc.and_(pc.equal(pc.floor(numbers), numbers), pc.less(pc.abs(numbers), 2.0**63))
+    integers = pc.if_else(is_integer, numbers, None).cast(pa.int64())
     if integers.null_count == column.null_count:
         return integers
+    # A float32 has a shorter text than the equal float64.
+    fractions = pc.if_else(pc.is_nan(numbers), None, column)
     if integers.null_count == len(column):
-        return column
-    return pc.coalesce(integers.cast(pa.string()), column.cast(pa.string()))
+        return fractions
+    return pc.coalesce(integers.cast(pa.string()), fractions.cast(pa.string()))

@@ -24,6 +24,7 @@ INITIAL_RECEIVE_WINDOW_BYTES = 2**20
 CONNECT_TIMEOUT_SECONDS = 1.5
 # TCP repeats a lost SYN only after 1 s (RFC 6298), which is half of the time for a recovery.
 CONNECT_INTERVAL_SECONDS = 0.15
+RESTART_GRACE_SECONDS, _MAX_REFUSAL_SECONDS = 10.0, 1.0
 LISTEN_BACKLOG = 4096
 MAX_ACK_DELAY_MICROSECONDS = 10_000
 MIN_RETRANSMISSION_MICROSECONDS = 45_000  # Above the 40 ms by which older kernels delay an ACK.
@@ -132,6 +133,8 @@ class AddressFailures:
         self.peer_hosts = weakref.WeakKeyDictionary[socket.socket, str]()
         """The IP address of each socket. After a reset, `getpeername` fails."""
         self._failure_times: dict[str, float] = {}
+        self._working_ip_address = ""
+        self._grace_deadline: float | None = None
 
     def get_failure_time(self, ip_address: str) -> float:
         """Return the `time.monotonic` of the latest failure, or 0."""
@@ -141,16 +144,27 @@ class AddressFailures:
         self._failure_times[ip_address] = time.monotonic()
 
     @contextlib.contextmanager
-    def record_failure(self, sock: socket.socket) -> Iterator[None]:
+    def record_failure(self, sock: socket.socket, is_handshake: bool = True) -> Iterator[None]:
         """Count a NetworkError of the block against the peer of `sock`.
 
-        A frozen proxy, or one without a backend, still completes the TCP handshake.
+        A frozen proxy, or one without a backend, still completes the TCP handshake. A healthy one
+        closes connections at once while its node restarts, so the peer of the latest successful
+        handshake with the node may do that for RESTART_GRACE_SECONDS.
         """
+        ip_address, start_time = self.peer_hosts[sock], time.monotonic()
         try:
             yield
         except NetworkError:
-            self.add_failure(self.peer_hosts[sock])
+            now = time.monotonic()
+            if ip_address == self._working_ip_address and now - start_time < _MAX_REFUSAL_SECONDS:
+                self._grace_deadline = self._grace_deadline or now + RESTART_GRACE_SECONDS
+                if now < self._grace_deadline:
+                    raise
+            self._grace_deadline = None
+            self.add_failure(ip_address)
             raise
+        if is_handshake:
+            self._working_ip_address, self._grace_deadline = ip_address, None
 
 
 async def connect_socket(

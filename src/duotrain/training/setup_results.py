@@ -126,7 +126,7 @@ def decode_statistics(job: Job, released: Words, earlier: Statistics | None) -> 
     """
     span, column_forms = _get_flag_span(job), _decode_column_forms(job, released, earlier)
     if len(released) == count_setup_words(job):
-        check_column_forms(column_forms, job.get_rules().checks_tables_strictly)
+        check_column_forms(column_forms, job.get_rules().reads_cells_strictly)
     if earlier is not None and job.training.is_evaluation:
         _check_new_rows(job, released, earlier)
         return earlier

@@ -80,6 +80,8 @@ class SiloState:
                 self.warm_start_digest += msgspec.msgpack.encode(
                     (job.category_version, statistics.untrained_columns, statistics.row_fingerprint)
                 )
+            if reader_version := job.get_rules().reader_version:
+                self.warm_start_digest += msgspec.msgpack.encode(reader_version)
             if statistics.earlier_fingerprints:
                 self.warm_start_digest += msgspec.msgpack.encode(statistics.earlier_fingerprints)
             if statistics.column_forms:

@@ -31,6 +31,7 @@ def compute_scoring_digest(model: Model) -> str:
         statistics.untrained_columns,
         sorted(model.tied_tensors.items()),
         *statistics.column_forms,
+        *filter(None, [model.job.get_rules().reader_version]),
     )
     return hashlib.sha256(msgspec.json.encode(fields)).hexdigest()
 
@@ -51,7 +52,10 @@ def find_differing_columns(model: Model, replayed: Model) -> tuple[str, ...]:
 
 def check_model_categories(model_job: Job, run_job: Job, data_paths: Iterable[Path]) -> None:
     """Raise HaltError if the model file maps a training cell to another category than the run."""
-    if model_job.category_version == run_job.category_version or not run_job.data.categorical:
+    model_versions, run_versions = (
+        (job.category_version, job.get_rules().reader_version) for job in (model_job, run_job)
+    )
+    if model_versions == run_versions or not run_job.data.categorical:
         return
     for path in data_paths:
         with tempfile.TemporaryDirectory(prefix="duotrain-") as cache_directory:

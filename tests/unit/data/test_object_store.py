@@ -14,8 +14,11 @@ from cryptography import x509
 from cryptography.hazmat.primitives import hashes
 from werkzeug.wrappers import Response
 
+from duotrain.config.run_rules import RunRules
 from duotrain.data.preparation import object_store, s3_download
+from duotrain.data.preparation import s3_client as client_module
 from duotrain.data.preparation.object_store import StoredRun, fetch_tables
+from duotrain.data.readers.date_formats import read_date_formats
 from duotrain.data.sources.files import get_file_signature
 from duotrain.errors import DataError
 from duotrain.launcher.ports import reserve_addresses
@@ -298,3 +301,48 @@ def test_partition_of_a_delta_table_is_refused_if_its_log_is_denied(bucket, tmp_
         put_object(client, f"{bucket}/table/_delta_log/0.json", b"")
         with pytest.raises(DataError):
             load_rows(create_job(), fetch_table(f"{bucket}/table/day=1", tmp_path))
+
+
+def test_begun_run_never_selects_the_copy_of_another_run(s3_client, bucket, tmp_path):
+    location, paths = f"{bucket}/rows.csv", {}
+    for name in "first", "second":
+        (tmp_path / name).mkdir()
+        put_object(s3_client, location, name.encode())
+        paths[name] = fetch_table(location, tmp_path / "cache", StoredRun(tmp_path / name, None))
+    for name, expected in paths.items():
+        run = StoredRun(tmp_path / name, lambda _: True)
+        assert fetch_table(location, tmp_path / "cache", run) == expected
+    assert all(path.exists() for path in paths.values())
+
+
+def test_another_export_in_the_parent_prefix_changes_no_copy(s3_client, bucket, tmp_path):
+    put_object(s3_client, location := f"{bucket}/daily/rows.parquet", PART)
+    expected = fetch_table(location, tmp_path)
+    put_object(s3_client, f"{bucket}/daily/_temporary/0/other", b"1")
+    assert fetch_table(location, tmp_path) == expected
+
+
+@pytest.mark.parametrize("rules", [RunRules(6), RunRules().inherit_cell_rules(RunRules(6))])
+def test_earlier_run_or_model_ignores_the_options_object(s3_client, bucket, tmp_path, rules):
+    put_object(s3_client, location := f"{bucket}/rows.parquet", PART)
+    put_object(s3_client, f"{location}.toml", b'date_formats.c = "%d%m%Y"')
+    job = create_job(data={"categorical": {"c": {"buckets": 64}}})
+    path = fetch_table(location, tmp_path)
+    assert read_date_formats(job, path)
+    assert not read_date_formats(job.replace_rules(rules), path)
+
+
+def test_server_without_etags_is_read(s3_client, bucket, tmp_path, monkeypatch):
+    def remove_etags(parsed, **_):
+        for fields in parsed, *parsed.get("Contents", ()):
+            fields.pop("ETag", None)
+
+    def create_client(attempt_count, create=client_module._create_client):
+        client = create(attempt_count)
+        client.meta.events.register("after-call.s3", remove_etags)
+        return client
+
+    monkeypatch.setattr(client_module, "_create_client", create_client)
+    put_object(s3_client, f"{bucket}/rows/a.parquet", PART)
+    assert read_files(fetch_table(f"{bucket}/rows", tmp_path)) == {"a.parquet": PART}
+    assert fetch_table(f"{bucket}/rows/a.parquet", tmp_path).read_bytes() == PART

@@ -61,7 +61,7 @@ def create_table():
         }
     )
     others = table[800:1000].set_column(0, "x", [generator.lognormal(size=200)])
-    return pa.concat_tables([table, table[:800].take(generator.permutation(800)), others])
+    return pa.concat_tables([table, table[:800], others])
 
 
 def write_table(table, path):
@@ -99,7 +99,8 @@ def test_cache_files_do_not_depend_on_the_process_count(tmp_path, set_process_co
         contents.append({each.name: each.read_bytes() for each in directory.iterdir()})
     assert contents[0] == contents[1] == contents[2]
     assert summary.suspects.extremes["code"].row_count == 15
-    assert (summary.suspects.repetition is not None) == path.is_dir()
+    assert summary.suspects.repetition is not None
+    assert path.is_dir() or summary.suspects.repetition.distance == ROW_COUNT - 1000
     assert 0 < summary.holdout.held_out_count < ROW_COUNT == summary.row_count
 
 

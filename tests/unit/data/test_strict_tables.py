@@ -186,7 +186,7 @@ def test_date_format_gives_the_date_or_a_refusal(tmp_path, pattern, cell, min_ye
         "%-d.%-m.%y",
         "%-d-%-m-%y",
         "%-dst %B %Y",
-        "%Y. március %-d.",
+        "%Y. %Bus %-d.",
         "ngày %-d tháng %-m năm %Y",
         "%Y-%m-%dZ",
         "%Y-%m-%d+01:00",
@@ -211,6 +211,12 @@ def test_column_of_dates_in_an_unknown_notation_is_refused(tmp_path, data, notat
         lambda index: f"10.1.{index % 12}.{index % 31}",
         lambda index: "Expo 2024" if index else "shop " + "abc"[index % 3] * index,
         lambda index: str(IDS[index]),
+        lambda index: f"{15 + index % 3}.{index % 7 + 1}.{index % 2 + 1}",
+        lambda index: f"{index % 5 + 1}-{index % 4 + 1}-{index % 7 + 10}",
+        lambda index: "Windows 10 2004" if index % 2 else "Linux",
+        lambda index: f"Week {index % 30 + 1} 2024",
+        lambda index: f"2024 Period {index % 12 + 1}",
+        lambda index: f"{411100 + index}{0:010}",
     ],
 )
 def test_codes_that_resemble_dates_are_accepted(tmp_path, data, format_code):
@@ -243,6 +249,19 @@ def test_rounded_identifiers_are_refused_in_any_notation(tmp_path, data, round_n
     with pytest.raises(DataError, match="rounded"):
         scan_table(path, data)
     scan_table(path, data, setup_version=6)
+
+
+@pytest.mark.parametrize("row_count", [1, 300])
+def test_java_notation_without_trailing_zeros_is_exact(tmp_path, row_count):
+    numbers = [87256220, *(IDS[1:row_count] // 10**8).tolist()]
+    texts = [f"{str(number)[0]}.{str(number)[1:].rstrip('0') or 0}E7" for number in numbers]
+    paths = write_table(tmp_path / "a.csv", c=numbers), write_table(tmp_path / "b.csv", c=texts)
+    expected, actual = (scan_table(path, KEY_DATA | HASHED_DATA) for path in paths)
+    assert (actual.holdout.bitmap, actual.file_digests) == (
+        expected.holdout.bitmap,
+        expected.file_digests,
+    )
+    assert read_categories(paths[1], type="integer") == read_categories(paths[0], type="integer")
 
 
 def test_exact_integers_with_an_exponent_are_keys(tmp_path):
@@ -306,7 +325,7 @@ def test_decimal_zero_is_a_boolean(tmp_path):
     assert read_categories(paths[0], type="boolean") == read_categories(paths[1], type="boolean")
 
 
-@pytest.mark.parametrize("copy_name", ["c=web (1)", "c=web - Copy", "c=web - Kopie", "c=pos"])
+@pytest.mark.parametrize("copy_name", ["c=web (1)", "c=web - Copy", "c=web - Copy (2)"])
 @pytest.mark.parametrize("copy_file", [shutil.copy, os.link])
 def test_copied_partition_is_refused(tmp_path, copy_name, copy_file):
     directory = write_table(tmp_path / "bank/c=web/0.parquet").parent
@@ -316,6 +335,34 @@ def test_copied_partition_is_refused(tmp_path, copy_name, copy_file):
     with pytest.raises(DataError, match="copy of"):
         read_categories(directory.parent)
     scan_table(directory.parent, HASHED_DATA, setup_version=6)
+
+
+@pytest.mark.parametrize("data", [{}, HASHED_DATA], ids=["unread", "category"])
+def test_partitions_with_different_values_are_no_copies(tmp_path, data):
+    for value, table in ("Berlin", TABLE[:99]), ("Bonn", TABLE[:99]), ("Bonn (2)", TABLE[99:200]):
+        write_table(tmp_path / f"bank/c={value}/0.parquet", table=table)
+    assert scan_table(tmp_path / "bank", data).scan_files().row_count == 299
+    assert len(set(read_categories(tmp_path / "bank"))) == 3
+
+
+def test_standing_orders_are_no_copy(tmp_path):
+    months = [rows for start in (25, 700, 1400) for rows in (TABLE[:25], TABLE[start:][:600])]
+    scan_table(write_table(tmp_path / "bank.csv", table=pa.concat_tables(months)))
+
+
+def test_table_that_is_appended_twice_is_refused_unless_its_keys_differ(tmp_path):
+    table = pa.concat_tables([TABLE, TABLE])
+    scan_table(write_table(tmp_path / "a.csv", table=table, c=range(2 * ROW_COUNT)), KEY_DATA)
+    with pytest.raises(DataError, match="repeat rows 2 to 2,001"):
+        scan_table(write_table(tmp_path / "b.csv", table=table, c=np.tile(IDS, 2)), KEY_DATA)
+
+
+def test_small_overlap_of_parts_does_not_hide_a_copied_range(tmp_path):
+    write_table(tmp_path / "bank/0.parquet", table=pa.concat_tables([TABLE[:900]] * 2))
+    write_table(tmp_path / "bank/1.parquet", table=TABLE[900:1500])
+    write_table(tmp_path / "bank/2.parquet", table=TABLE[1100:])
+    with pytest.raises(DataError, match="repeat rows 1 to 900"):
+        scan_table(tmp_path / "bank")
 
 
 def test_empty_and_tiny_parts_may_be_equal(tmp_path):
@@ -366,6 +413,8 @@ def test_scoring_refuses_an_input_that_is_replaced_meanwhile(tmp_path, monkeypat
     [
         ([4111111111111111.0, np.nan, None], ["4111111111111111", "", ""]),
         ([4111111111111111.0, 0.5, np.inf], ["4111111111111111", "0.5", "inf"]),
+        (np.array([12.34, np.nan], np.float32), ["12.34", ""]),
+        (np.array([12.34, 2**30], np.float32), ["12.34", "1073741824"]),
         (pa.array([uuid.UUID(int=7).bytes, None], pa.uuid()), [str(uuid.UUID(int=7)), ""]),
     ],
 )
@@ -407,12 +456,22 @@ def test_scoring_refuses_an_empty_row_with_too_few_cells(tmp_path):
         read_ids(path)
 
 
-@pytest.mark.parametrize("setup_version", [1, 7])
-def test_model_of_the_first_release_hashes_the_stored_notation(tmp_path, setup_version, caplog):
+def test_int96_time_with_nanoseconds_is_the_category_and_key_of_its_text(tmp_path):
+    times = pa.array(1709251200123456789 + np.arange(50), pa.timestamp("ns"))
+    table, path = TABLE[:50].append_column("c", times), tmp_path / "bank.parquet"
+    pq.write_table(table, path, use_deprecated_int96_timestamps=True)
+    paths = path, write_table(tmp_path / "bank.csv", c=times)
+    assert read_categories(paths[0]) == read_categories(paths[1])
+    assert len({scan_table(each, KEY_DATA).holdout.bitmap for each in paths}) == 1
+    assert scan_table(path, KEY_DATA, setup_version=6).holdout.held_out_count in (0, 50)
+
+
+@pytest.mark.parametrize("rules", [RunRules(1, 1), RunRules().inherit_cell_rules(RunRules(1, 1))])
+def test_model_of_the_first_release_hashes_the_stored_notation(tmp_path, rules, caplog):
     (csv_path := tmp_path / "bank.csv").write_text('x,c\n1,="5411"\n2, "bet"\n')
     table = TABLE[:1].append_column("c", pa.array([0], pa.timestamp("ns")))
     pq.write_table(table, path := tmp_path / "bank.parquet", use_deprecated_int96_timestamps=True)
-    job = create_job(data=HASHED_DATA).replace_rules(RunRules(setup_version, 1))
+    job = create_job(data=HASHED_DATA).replace_rules(rules)
     batches = (next(read_values(job, each, has_labels=False)) for each in (csv_path, path))
     texts = '="5411"', '"bet"', "1970-01-01 00:00:00.000000000"
     assert [index for batch in batches for index in batch.values[1]] == [
@@ -429,6 +488,12 @@ def test_score_that_is_not_finite_is_refused(tmp_path, monkeypatch):
     paths = tmp_path / "model", workspace.data_directory / "bank-000.parquet"
     with pytest.raises(DataError, match="row 7: the model's output is not finite"):
         api.predict_file(*paths, tmp_path / "scores.csv")
+
+
+@pytest.mark.xfail(reason="the launcher scans only small tables", strict=True)
+def test_large_converted_copy_of_another_silos_table_is_refused(tmp_path, monkeypatch):
+    monkeypatch.setattr("duotrain.launcher.file_scans.MAX_SMALL_FILE_BYTES", 0)
+    test_converted_copy_of_another_silos_table_is_refused(tmp_path)
 
 
 def test_converted_copy_of_another_silos_table_is_refused(tmp_path):

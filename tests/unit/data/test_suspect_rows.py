@@ -65,8 +65,8 @@ def test_csv_parts_are_refused_and_their_concatenation_is_checked(tmp_path):
     with pytest.raises(DataError, match="not a Parquet part file"):
         list_warnings(tmp_path / "bank")
     pyarrow.csv.write_csv(pa.concat_tables([TABLE[:100], TABLE[70:100]]), tmp_path / "bank.csv")
-    with pytest.raises(DataError, match="rows 102 to 131 repeat rows 72 to 101"):
-        list_warnings(tmp_path / "bank.csv")
+    (warning,) = list_warnings(tmp_path / "bank.csv")
+    assert "rows 102 to 131 repeat rows 72 to 101" in warning
 
 
 @pytest.mark.parametrize("value_count", [2, 100, 3000, 10**5, 10**6])

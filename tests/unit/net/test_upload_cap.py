@@ -5,6 +5,7 @@ from unittest import mock
 import numpy as np
 import pytest
 
+from duotrain.net.uplink.access_link import AccessLink, get_link_memory_bytes
 from duotrain.protocol.data_messages import TaskId
 from duotrain.silo.executor.attempt import ExecutorAttempt
 from duotrain.verification.session import Session
@@ -26,6 +27,18 @@ async def test_message_is_paced_only_under_a_limit(network, bytes_per_second, ex
     received = [await server.receive() for _ in range(2)]
     assert [message.index for message, _ in received] == expected
     assert np.array_equal(received[expected.index(1)][1], np.tile(WORDS, 40))
+
+
+@pytest.mark.parametrize("is_limited_first", [False, True])
+def test_child_process_has_the_limit_of_its_node(is_limited_first):
+    memory, parent, child = bytearray(get_link_memory_bytes(2)), AccessLink(), AccessLink()
+    if is_limited_first:
+        parent.limit_upload_rate(1e6)
+    parent.attach_memory(memory, 0)
+    child.attach_memory(memory, 1)
+    assert child.has_upload_limit == is_limited_first
+    parent.limit_upload_rate(1e6)
+    assert child.has_upload_limit
 
 
 def test_later_inputs_of_a_task_are_capped():

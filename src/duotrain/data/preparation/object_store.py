@@ -79,7 +79,8 @@ def fetch_tables(
                     store.remove_unused_copies()
 
     if run and run.has_tables:
-        for copies in map(list, itertools.product(*map(store.list_copies, locations.values()))):
+        candidates = (store.list_copies(each, run.state_directory) for each in locations.values())
+        for copies in map(list, itertools.product(*candidates)):
             if run.has_tables(get_tables(copies)):
                 keep_only(copies)
                 for location, directory in zip(locations.values(), copies, strict=True):

@@ -18,7 +18,11 @@ from botocore.config import Config
 from botocore.httpsession import URLLib3SSLError
 
 from duotrain.data.sources.files import OPTIONS_SUFFIX
-from duotrain.data.sources.table_logs import DIRECTORY_MARKER_SUFFIX, find_log_markers
+from duotrain.data.sources.table_logs import (
+    DIRECTORY_MARKER_SUFFIX,
+    find_log_markers,
+    list_partitioned_directories,
+)
 from duotrain.errors import DataError
 
 CONNECT_TIMEOUT_SECONDS = 5
@@ -35,12 +39,16 @@ _TRANSIENT_ERRORS = (
 )
 
 
-class S3Object(msgspec.Struct, frozen=True):
-    """`location` is BUCKET/KEY. The `etag` changes with the content even within one second."""
+class S3Object(msgspec.Struct, frozen=True, omit_defaults=True):
+    """`location` is BUCKET/KEY. The `etag` changes with the content even within one second.
+
+    `modification_time` replaces it if the server sends no ETag.
+    """
 
     location: str
     size_bytes: int
-    etag: str
+    etag: str = ""
+    modification_time: str = ""
 
 
 class Listing(msgspec.Struct, frozen=True):
@@ -74,7 +82,8 @@ class RemoteTable:
 
     def iterate_chunks(self, item: S3Object) -> Iterator[bytes]:
         """Continue a cut response, for as long as each one makes progress."""
-        options = {"Bucket": self._bucket, "Key": _get_key(item.location), "IfMatch": item.etag}
+        options = {"Bucket": self._bucket, "Key": _get_key(item.location)}
+        options |= {"IfMatch": item.etag} if item.etag else {}
         offset = 0
         with self._translate_errors():
             while offset < item.size_bytes:
@@ -157,18 +166,18 @@ class RemoteTable:
                 return [item.location.removeprefix(f"{ancestor}/") for item in objects]
             return []
 
-        return [str(ancestor / marker) for marker in find_log_markers(list_names)]
+        is_partitioned = ancestor in list_partitioned_directories(PurePosixPath(self._location))
+        return [str(ancestor / marker) for marker in find_log_markers(list_names, is_partitioned)]
 
     def _list_objects(self, prefix: str, delimiter: str = "") -> list[S3Object]:
         """With a `delimiter`, a subdirectory is one empty object that ends with it."""
         options = {"Delimiter": delimiter} if delimiter else {}
         paginator, objects = self._client.get_paginator("list_objects_v2"), []
         for page in paginator.paginate(Bucket=self._bucket, Prefix=_get_key(prefix), **options):
-            entries = [
-                (each["Key"], each["Size"], each["ETag"]) for each in page.get("Contents", ())
-            ]
-            entries += [(each["Prefix"], 0, "") for each in page.get("CommonPrefixes", ())]
-            objects += [S3Object(f"{self._bucket}/{key}", *fields) for key, *fields in entries]
+            for each in page.get("Contents", ()):
+                objects.append(_create_object(f"{self._bucket}/{each['Key']}", each["Size"], each))
+            for each in page.get("CommonPrefixes", ()):
+                objects.append(S3Object(f"{self._bucket}/{each['Prefix']}", 0))
         return objects
 
     def _describe_object(self, location: str) -> list[S3Object]:
@@ -181,7 +190,7 @@ class RemoteTable:
             if _get_codes(error)[0] == 404:
                 return []
             raise
-        return [S3Object(location, response["ContentLength"], response["ETag"])]
+        return [_create_object(location, response["ContentLength"], response)]
 
     def _create_absence_error(self) -> DataError:
         return DataError(
@@ -228,6 +237,11 @@ class RemoteTable:
             f"{self.url}: cannot read from S3 ({cause}); check the URL, AWS_REGION, "
             "AWS_ENDPOINT_URL and the credentials"
         )
+
+
+def _create_object(location: str, size_bytes: int, fields: dict[str, Any]) -> S3Object:
+    etag = fields.get("ETag", "")
+    return S3Object(location, size_bytes, etag, "" if etag else str(fields.get("LastModified")))
 
 
 def _create_client(attempt_count: int) -> Any:

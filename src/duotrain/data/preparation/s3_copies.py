@@ -13,8 +13,6 @@ from pathlib import Path
 from duotrain.storage.atomic_file import PRIVATE_DIRECTORY_MODE, create_directory
 from duotrain.storage.output_file import replace_file
 
-CHECKSUM_FILE_NAME = ".checksums.json"  # No bucket's name starts with a dot.
-
 
 class CopyStore:
     """A copy is `LOCATION-VERSION/BUCKET/KEY`, and its user `LOCATION-VERSION.USER.user`.
@@ -29,9 +27,15 @@ class CopyStore:
     def get_copy_directory(self, location: str, listing: bytes) -> Path:
         return self.directory / f"{_hash_name(location)}-{_hash_name(listing)}"
 
-    def list_copies(self, location: str) -> list[Path]:
-        paths = self.directory.glob(f"{_hash_name(location)}*")
-        return sorted(path for path in paths if not path.suffix)
+    def list_copies(self, location: str, state_directory: Path) -> list[Path]:
+        """Return the copies that `state_directory` uses, and then that of release 0.3.0.
+
+        Another run's copy can have the same inputs and other incumbent scores.
+        """
+        name, user_name = _hash_name(location), _hash_name(self._get_relative_path(state_directory))
+        user_paths = sorted(self.directory.glob(f"{name}-*.{user_name}.user"))
+        paths = [path.with_suffix("").with_suffix("") for path in user_paths]
+        return list(filter(Path.is_dir, [*paths, self.directory / name]))
 
     def add_user(self, copy_directory: Path, state_directory: Path) -> None:
         """The user's path is relative, so that it stays valid if the directories move."""

@@ -12,8 +12,8 @@ from duotrain.data.preparation.cache import lock_cache_file, report_write_errors
 from duotrain.data.preparation.child_process import serve_request
 from duotrain.data.preparation.object_store import DownloadRequest
 from duotrain.data.preparation.s3_client import THREAD_COUNT, Listing, RemoteTable
-from duotrain.data.preparation.s3_copies import CHECKSUM_FILE_NAME, CopyStore, remove_directory
-from duotrain.data.sources.files import OPTIONS_SUFFIX
+from duotrain.data.preparation.s3_copies import CopyStore, remove_directory
+from duotrain.data.sources.files import CHECKSUM_FILE_NAME, OPTIONS_SUFFIX
 from duotrain.storage.atomic_file import PRIVATE_DIRECTORY_MODE, sync_path
 
 _ATTEMPT_COUNT = 3

@@ -14,7 +14,7 @@ from duotrain.data.preparation.cache import Scan
 from duotrain.data.preparation.holdout_selector import BatchSplit, HoldoutSelector
 from duotrain.data.profiling.extreme_values import TailLimits
 from duotrain.data.profiling.notation_census import NotationCensus
-from duotrain.data.profiling.profile_warnings import check_suspects
+from duotrain.data.profiling.profile_warnings import check_repetition, check_rounded_cells
 from duotrain.data.profiling.profiler import TableProfiler
 from duotrain.data.profiling.repeated_rows import RepeatedRowFinder, sample_rows
 from duotrain.data.profiling.row_samples import RowSampler, hash_rows
@@ -77,7 +77,7 @@ class TableScanner:
         """Decode `cells` into `values`."""
         job, profiler = self._job, TableProfiler(self._job, hints.tail_limits)
         batch, raw_numbers = self.reader.decode_cells(cells, values, profiler.category_counters)
-        split, key_census = None, NotationCensus()
+        split, key_hashes, key_census = None, None, NotationCensus()
         if self._selector:
             inputs = dict(zip(job.data.input_names, values, strict=False)) | raw_numbers
             key_hashes = self.reader.hash_split_keys(cells, key_census)
@@ -94,7 +94,7 @@ class TableScanner:
             InputSummary(hints.populated_columns).add_values(
                 job, values, split.is_held_out if split else None
             ),
-            sample_rows(batch, hints.priority_limit),
+            sample_rows(batch, hints.priority_limit, key_hashes),
             row_hashes,
             split,
             key_census,
@@ -123,8 +123,10 @@ class TableScanner:
         suspects = profiler.find_suspect_cells(
             find_holdout_entry(path, part_paths), self._repeated_rows.find_repetition(part_names)
         )
+        if job.get_rules().reads_cells_strictly:
+            check_rounded_cells(job.data, path, self.row_count, suspects)
         if job.get_rules().checks_tables_strictly:
-            check_suspects(job.data, path, self.row_count, suspects)
+            check_repetition(path, self.row_count, suspects)
             if selector:
                 selector.check_independence(path)
         return Scan(

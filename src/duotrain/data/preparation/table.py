@@ -157,11 +157,11 @@ def _load_scan(
     samples_rows: bool = False,
 ) -> Scan:
     # A silo of an earlier release's run scans with two versions at each start, so both are kept.
-    rules = job.setup_version, job.category_version
+    rules = job.setup_version, job.category_version, job.get_rules().get_reader_version()
     suffix = "scan" if job.get_rules() == RunRules() else "v{}-{}.scan".format(*rules)
     cache_path = get_cache_path(path, cache_directory, suffix)
     # MessagePack cannot encode a listed integer above 64 bits.
-    date_formats = read_date_formats(job, path, job.get_rules().checks_tables_strictly)
+    date_formats = read_date_formats(job, path)
     columns = msgspec.json.encode([job.data, date_formats], order="sorted")
     key = compute_cache_key(signature, columns, rules, job.model.loss, job.get_output_width())
     with lock_cache_file(cache_path):

@@ -20,26 +20,38 @@ SAMPLE_SIZE = 256
 _MIN_DATE_SHARE_OF_DIGIT_TEXTS, _MIN_DATE_SHARE_OF_TEXTS = 0.9, 0.1
 # Each of these has a last digit of 0 with probability 0.1.
 _MIN_CARD_NUMBER_COUNT = 12
+_SPREADSHEET_DIGIT_COUNT = 15
+# Version numbers and periods rarely have as many values as the business days of a month.
+_MIN_DAY_COUNT = 20
 
 _DAY, _MONTH, _YEAR = "(?:0?[1-9]|[12][0-9]|3[01])", "(?:0?[1-9]|1[0-2])", "(?:19|20)[0-9]{2}"
 _MARK, _GAP, _WORDS = "[^0-9a-z]{1,5}", "[^0-9]{1,8}", "[^0-9]{3,20}"
 _DATE_SHAPES = (
     rf"(?:\{{[a-z]+ '|[^0-9]+, )?{_YEAR}{_GAP}{_MONTH}{_GAP}{_DAY}",
     f"(?:[^0-9]{{2,12}} )?(?:{_DAY}{_GAP}{_MONTH}|{_MONTH}{_GAP}{_DAY}){_GAP}{_YEAR}",
-    f"(?:{_DAY}{_MARK}{_MONTH}|{_MONTH}{_MARK}{_DAY}){_MARK}[0-9]{{2}}",
-    f"[0-9]{{2}}{_MARK}{_MONTH}{_MARK}{_DAY}",
-    f"(?:[^0-9]+, )?{_DAY}{_WORDS}{_YEAR}",
-    f"{_WORDS} {_DAY}(?:st|nd|rd|th)?,? {_YEAR}",
-    rf"{_YEAR}\.? {_WORDS}{_DAY}",
+)
+# Codes have these shapes too. Each match has the day as its only group.
+_SHORT_YEAR_SHAPES = (
+    f"(?:({_DAY}){_MARK}{_MONTH}|{_MONTH}{_MARK}({_DAY})){_MARK}[0-9]{{2}}",
+    f"[0-9]{{2}}{_MARK}{_MONTH}{_MARK}({_DAY})",
+)
+_MONTH_NAME_SHAPES = (
+    f"(?:[^0-9]+, )?({_DAY}){_WORDS}{_YEAR}",
+    f"{_WORDS} ({_DAY})(?:st|nd|rd|th)?,? {_YEAR}",
+    rf"{_YEAR}\.? {_WORDS}({_DAY})",
 )
 _TIME_OR_SUFFIX = r"z|[^0-9a-z]*| [a-z]{1,2}\.|[^0-9]{1,20}[0-9]{1,2}(?::[0-9]{2}|[^ -~]).*"
 _DATE_LIKE_TEXT = re.compile(
     f"(?:{'|'.join(_DATE_SHAPES)})(?:{_TIME_OR_SUFFIX})|{REGIONAL_DATE_PATTERN}"
     r"|\\?/date\(-?[0-9]+(?:[+-][0-9]{4})?\)\\?/"
 )
+_SHORT_YEAR_TEXT, _MONTH_NAME_TEXT = (
+    re.compile(f"(?:{'|'.join(shapes)})(?:{_TIME_OR_SUFFIX})")
+    for shapes in (_SHORT_YEAR_SHAPES, _MONTH_NAME_SHAPES)
+)
 _SQL_INTERVAL = re.compile("interval -?'.*' [a-z ]+")
 _CARD_NUMBER = re.compile("(?:2[2-7]|[3-9][0-9])[0-9]{14,17}")
-_DIGIT = re.compile("[0-9]")
+_DIGIT, _TIME_OF_DAY = re.compile("[0-9]"), re.compile(" [0-9]{1,2}:[0-9]{2}")
 
 _Cell = tuple[str, ColumnLocation]
 
@@ -51,7 +63,10 @@ class NotationCensus:
         self._text_count = self._digit_text_count = self._date_like_count = 0
         self._first_cells: dict[str, _Cell] = {}
         self._round_card_numbers: set[str] = set()
-        self._has_exact_card_number = False
+        self._has_exact_card_number = self._has_certain_date = False
+        self._days: set[int] = set()
+        self._month_patterns: set[str] = set()
+        """Up to two texts without their digits, to tell month names from a word like `Week`."""
 
     def add_cells(self, texts: Sequence[str], positions: Words, location: ColumnLocation) -> None:
         """Add a batch whose row i has the canonical text `texts[positions[i]]`."""
@@ -70,15 +85,30 @@ class NotationCensus:
                 continue
             self._digit_text_count += 1
             if _CARD_NUMBER.fullmatch(text):
-                self._has_exact_card_number |= not text.endswith("0")
-                if not self._has_exact_card_number:
+                digit_count = len(text.rstrip("0"))
+                self._has_exact_card_number |= digit_count > _SPREADSHEET_DIGIT_COUNT
+                is_padded = digit_count < _SPREADSHEET_DIGIT_COUNT - 2
+                if not (self._has_exact_card_number or is_padded):
                     self._round_card_numbers.add(text)
                     note_cell("card", position)
             elif _SQL_INTERVAL.fullmatch(text):
                 note_cell("interval", position)
-            elif not text.isdigit() and _DATE_LIKE_TEXT.fullmatch(text):
+            elif not text.isdigit() and self._add_date(text):
                 self._date_like_count += 1
                 note_cell("date", position)
+
+    def _add_date(self, text: str) -> bool:
+        """Return whether `text` can be a date, and record its evidence."""
+        if _DATE_LIKE_TEXT.fullmatch(text):
+            self._has_certain_date = True
+            return True
+        match = _SHORT_YEAR_TEXT.fullmatch(text) or _MONTH_NAME_TEXT.fullmatch(text)
+        if match:
+            self._days.add(int(next(filter(None, match.groups()))))
+            self._has_certain_date |= bool(_TIME_OF_DAY.search(text))
+            if match.re is _MONTH_NAME_TEXT and len(self._month_patterns) < 2:
+                self._month_patterns.add(_DIGIT.sub("", text))
+        return bool(match)
 
     def add_census(self, later: "NotationCensus") -> None:
         """Add the next batch."""
@@ -87,14 +117,20 @@ class NotationCensus:
         self._date_like_count += later._date_like_count
         self._first_cells = later._first_cells | self._first_cells
         self._has_exact_card_number |= later._has_exact_card_number
+        self._has_certain_date |= later._has_certain_date
+        self._days |= later._days
+        if len(self._month_patterns) < 2:
+            self._month_patterns |= later._month_patterns
         if len(self._round_card_numbers) < _MIN_CARD_NUMBER_COUNT:
             self._round_card_numbers |= later._round_card_numbers
 
     def check_cells(self, *, is_split_key: bool) -> None:
         """After the last batch, raise DataError if equal values would differ between banks."""
         subject = "data.split_key" if is_split_key else "the column"
-        suffix = "" if is_split_key else f". If they are codes, {TEXT_REMEDY}"
-        if self._date_like_count and self._date_like_count >= max(
+        remedy = "export them with a prefix like ID-" if is_split_key else TEXT_REMEDY
+        suffix = f". If they are codes, {remedy}"
+        has_days = len(self._days) >= _MIN_DAY_COUNT and len(self._month_patterns) != 1
+        if (self._has_certain_date or has_days) and self._date_like_count >= max(
             _MIN_DATE_SHARE_OF_DIGIT_TEXTS * self._digit_text_count,
             _MIN_DATE_SHARE_OF_TEXTS * self._text_count,
         ):

@@ -18,11 +18,10 @@ from duotrain.data.profiling.profile import (
     TableProfile,
     format_share,
 )
-from duotrain.data.sources.copies import MIN_COPIED_ROW_COUNT
+from duotrain.data.profiling.repeated_rows import COPIED_SHARE, is_copied_range
+from duotrain.data.sources.copies import MIN_COPIED_ROW_COUNT, list_partition_names
 from duotrain.errors import DataError
 
-COPIED_SHARE = 0.9
-"""A part or a validation file is a copy if this share of it repeats other rows beyond chance."""
 _NULL_SHARE_LIMIT = 0.99
 _UNLISTED_SHARE_LIMIT = 0.25
 _POSITIVE_SHARE_LIMIT = 0.9
@@ -119,18 +118,23 @@ def find_anomalies(table: TableProfile, suspects: SuspectCells, file_kind: str) 
         yield _describe_repetition(suspects.repetition, location)
 
 
-def check_suspects(spec: DataSpec, path: Path, row_count: int, suspects: SuspectCells) -> None:
-    """Raise DataError for the findings that no valid table explains."""
+def check_repetition(path: Path, row_count: int, suspects: SuspectCells) -> None:
+    """Raise DataError for repeated rows that no valid table explains."""
     match repetition := suspects.repetition:
-        case RepeatedPart(share=share, sampled_row_count=count):
+        case RepeatedPart(name, other_name, share, count):
             is_copy = share >= COPIED_SHARE and count >= MIN_COPIED_ROW_COUNT
-        case RepeatedRange(first_row, last_row):
-            is_copy = last_row - first_row + 1 >= MIN_COPIED_ROW_COUNT
+            is_copy &= list_partition_names(Path(name)) == list_partition_names(Path(other_name))
+        case RepeatedRange():
+            is_copy = is_copied_range(repetition, row_count)
     if repetition and is_copy:
         raise DataError(
             f"{path}: {_describe_repetition(repetition, 'in the table')}. To count a row several "
             "times, set data.weight"
         )
+
+
+def check_rounded_cells(spec: DataSpec, path: Path, row_count: int, suspects: SuspectCells) -> None:
+    """Raise DataError if an untyped hashed column has rounded identifiers."""
     for name, counts in suspects.form_counts.items():
         count = counts.get("rounded", 0)
         if count >= _FORM_SHARE_LIMIT * row_count and not spec.categorical[name].type:

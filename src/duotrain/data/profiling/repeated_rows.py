@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 from duotrain.data.features import ValueBatch
 from duotrain.data.profiling.profile import RepeatedPart, RepeatedRange
 from duotrain.data.profiling.row_samples import hash_rows
+from duotrain.data.sources.copies import MIN_COPIED_ROW_COUNT
 from duotrain.ring.types import Words
 
 _MAX_SAMPLE_SIZE = 2**18
@@ -20,13 +21,19 @@ _MAX_COPY_COUNT = 64
 _MAX_RANGE_COPY_COUNT = 3
 _MIN_RANGE_ROW_COUNT = 10
 _MIN_PART_SHARE = 0.02
+COPIED_SHARE = 0.9
+"""A part or a validation file is a copy if this share of it repeats other rows beyond chance."""
+_MIN_COPIED_RANGE_SHARE = 0.25
 _FALSE_WARNING_PROBABILITY = 1e-6
 # Few tables have chance repeats between parts and none inside a part, so less evidence suffices.
 _FALSE_WARNING_PROBABILITY_OF_UNIQUE_PARTS = 1e-2
 _SAMPLE_TYPE = np.dtype([("priority", "u8"), ("hash", "u8"), ("row", "i8"), ("part", "i8")])
 
 
-def sample_rows(batch: ValueBatch, priority_limit: int) -> NDArray[np.void]:
+def sample_rows(
+    batch: ValueBatch, priority_limit: int, key_hashes: NDArray[np.uint64] | None = None
+) -> NDArray[np.void]:
+    """Rows with different `key_hashes`, those of `data.split_key`, are no repetition."""
     # A sum over the columns costs a fifth of their hash, which only sampled rows need.
     sums = batch.values.view(np.uint64).sum(axis=0)
     priorities = hash_rows(np.stack([sums, sums]).view(np.float64))
@@ -34,8 +41,22 @@ def sample_rows(batch: ValueBatch, priority_limit: int) -> NDArray[np.void]:
     sample = np.empty(len(indexes), _SAMPLE_TYPE)
     sample["priority"], sample["part"] = priorities[indexes], batch.part_index
     sample["hash"] = hash_rows(batch.values.take(indexes, axis=1))
+    if key_hashes is not None:
+        sample["hash"] ^= key_hashes[indexes]
     sample["row"] = batch.row_numbers[indexes]
     return sample
+
+
+def is_copied_range(repetition: RepeatedRange, row_count: int) -> bool:
+    """Return whether a large range directly follows its original, as an export appended twice.
+
+    Standing orders repeat too, but with other rows in between.
+    """
+    return repetition.last_row - repetition.first_row + 1 >= max(
+        MIN_COPIED_ROW_COUNT,
+        _MIN_COPIED_RANGE_SHARE * row_count,
+        COPIED_SHARE * repetition.distance,
+    )
 
 
 class RepeatedRowFinder:
@@ -61,10 +82,12 @@ class RepeatedRowFinder:
         if not is_rare.any():
             return None
         parts = sample["part"][order]
-        if part := _find_repeated_part(parts, starts[is_rare], copy_counts[is_rare], part_names):
+        part = _find_repeated_part(parts, starts[is_rare], copy_counts[is_rare], part_names)
+        if part and part.share >= COPIED_SHARE:
             return part
         starts = starts[is_rare & (copy_counts <= _MAX_RANGE_COPY_COUNT)]
-        return _find_repeated_range(sample["row"], order[starts], order[starts + 1])
+        rows = _find_repeated_range(sample["row"], order[starts], order[starts + 1])
+        return rows if rows and is_copied_range(rows, int(sample["row"][-1])) else part or rows
 
     def _shrink_sample(self) -> None:
         sample = np.concatenate(self._chunks)

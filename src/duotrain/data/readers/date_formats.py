@@ -12,12 +12,13 @@ from duotrain.config.category_folding import fold_text
 from duotrain.config.category_values import NULL_TEXT, CategoryError
 from duotrain.config.job import Job
 from duotrain.config.job_parser import parse_toml
-from duotrain.data.sources.files import OPTIONS_SUFFIX
+from duotrain.data.sources.files import OPTIONS_SUFFIX, is_in_s3_copy
 from duotrain.errors import DataError
 
 _SAMPLE_TIME = datetime(2024, 11, 23, tzinfo=UTC)
 _EMPTY_DATE = re.compile("0[-0./: ]*")  # SAP writes 00000000 or 00.00.0000.
 _NANOSECOND_ZEROS = re.compile("(?<=[.,][0-9]{6})0{1,3}(?![0-9])")  # %f takes six digits.
+_STRPTIME_MIN_YEAR = 1969
 _OPTIONS_FILE = f"the file with the table's name plus {OPTIONS_SUFFIX}"
 
 
@@ -48,7 +49,7 @@ class DateFormat(msgspec.Struct, frozen=True):
             text, pattern = _NANOSECOND_ZEROS.sub("", text), fold_text(pattern, case_sensitive=True)
         try:
             time = _parse_time(text.upper(), pattern)
-            return (self._resolve_year(time, text) if self.is_strict else time).isoformat()
+            return self._resolve_year(time, text).isoformat()
         except CategoryError:
             raise
         except ValueError:
@@ -58,13 +59,21 @@ class DateFormat(msgspec.Struct, frozen=True):
             ) from None
 
     def _resolve_year(self, time: datetime, text: str) -> datetime:
-        if "%j" in self.pattern and "366" in text and (time.month, time.day) == (1, 1):
+        is_day_366 = "%j" in self.pattern and "366" in text
+        if self.is_strict and is_day_366 and (time.month, time.day) == (1, 1):
             raise ValueError("strptime continues a common year's day 366 in the next year")
         if "%y" not in self.pattern and "%x" not in self.pattern:
             return time
         if self.min_year is not None:
-            return time.replace(year=self.min_year + (time.year - self.min_year) % 100)
-        if time.year > datetime.now(UTC).year:
+            year = self.min_year + (time.year - self.min_year) % 100
+            if year != time.year and not self.is_strict:
+                raise CategoryError(
+                    f"is in {year} by min_years, but a model from before 0.4.0 reads it as "
+                    f"{time.year}; to keep its categories, set min_years to {_STRPTIME_MIN_YEAR} "
+                    f"in {_OPTIONS_FILE}, or remove that line"
+                )
+            return time.replace(year=year)
+        if self.is_strict and time.year > datetime.now(UTC).year:
             raise CategoryError(
                 f"may be in {time.year - 100} or in {time.year}; export four-digit years, or put "
                 f"a line like min_years.COLUMN = 1930 in {_OPTIONS_FILE}, with the earliest year "
@@ -78,11 +87,15 @@ def get_options_path(table_path: Path) -> Path:
     return Path(f"{table_path if has_name else table_path.resolve()}{OPTIONS_SUFFIX}")
 
 
-def read_date_formats(job: Job, table_path: Path, is_strict: bool) -> dict[str, DateFormat]:
+def read_date_formats(
+    job: Job, table_path: Path, is_training: bool = True
+) -> dict[str, DateFormat]:
     """Return the formats by the column names that the file gives. It may name other jobs' too."""
     if not ((job.data.categorical or job.data.split_key) and job.get_rules().folds_categories):
         return {}
-    path = get_options_path(table_path)
+    path, is_strict = get_options_path(table_path), job.get_rules().reads_cells_strictly
+    if not is_strict and is_in_s3_copy(path):
+        return {}  # Releases before 0.4.0 did not download it.
     try:
         document = parse_toml(path.read_text(encoding="utf-8-sig"))
         options = msgspec.convert(document, _TableOptions)
@@ -106,8 +119,11 @@ def read_date_formats(job: Job, table_path: Path, is_strict: bool) -> dict[str, 
             raise DataError(
                 f"{subject}, which loses AM and PM; use %I with %p for a 12-hour clock, or else %H"
             )
+    # A stored run may share the file with a new one, and its table digest detects any change.
+    is_stored_run = is_training and not job.get_rules().checks_tables_strictly
+    min_years = {} if is_stored_run else options.min_years
     return {
-        name: DateFormat(pattern, options.min_years.get(name), is_strict)
+        name: DateFormat(pattern, min_years.get(name), is_strict)
         for name, pattern in options.date_formats.items()
     }
 

@@ -50,7 +50,7 @@ class _SparkSchema(msgspec.Struct):
 class StoredTypes:
     """Gives each column of one Parquet file the Arrow type of its values, whatever its role.
 
-    Without `is_strict`, the intervals of `number_names`, and Spark's intervals of months, stay
+    Before setup version 7, the intervals of `number_names`, and Spark's intervals of months, stay
     their stored integers, as in a run before setup version 7.
     """
 
@@ -60,10 +60,9 @@ class StoredTypes:
         file: pq.ParquetFile,
         number_names: Collection[str],
         rules: RunRules,
-        is_strict: bool,
     ) -> None:
         self._path, self._number_names = path, number_names
-        self._rules, self._is_strict = rules, is_strict
+        self._rules, self._is_strict = rules, rules.reads_cells_strictly
         self._fields = {field.name: field for field in file.schema_arrow}
         self._duration_types = find_encoded_durations(file.metadata)
         spark_types = _read_spark_types(file.metadata).items()

@@ -8,7 +8,6 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from duotrain.compatibility.category_forms import hashes_stored_notation
 from duotrain.config.run_rules import RunRules
 from duotrain.data.readers.cells import CellBatch, find_columns, fold_name
 from duotrain.data.readers.extension_types import StoredTypes
@@ -42,12 +41,11 @@ def read_parquet_cells(
     has_exact_extras: bool,
     number_names: Collection[str],
     rules: RunRules,
-    is_strict: bool,
 ) -> Iterator[CellBatch]:
     """Yield batches whose row numbers start at 1 and continue from one part file to the next.
 
     The columns are those of `find_columns`. With `has_exact_extras`, the INT96 timestamps of
-    `extra_names` keep their nanoseconds. `StoredTypes` describes the other options.
+    `extra_names` keep their nanoseconds under any `rules`. `StoredTypes` describes `number_names`.
     """
     check_ancestors(path)
     next_number = 1
@@ -59,7 +57,7 @@ def read_parquet_cells(
         try:
             with (
                 open_data_file(part_path, signature, part_index) as source,
-                _open_parquet_file(source, "ns" if hashes_stored_notation(rules) else "us") as file,
+                _open_parquet_file(source, "ns" if rules.hashes_stored_notation else "us") as file,
             ):
                 check_single_file(part_path, source, file.metadata)
                 header = file.schema_arrow.names
@@ -67,12 +65,13 @@ def read_parquet_cells(
                 indexes = find_columns(part_path, header, names, extra_names)
                 found_names = [header[index] for index in indexes]
                 found_numbers = {found_names[names.index(name)] for name in number_names}
-                stored_types = StoredTypes(part_path, file, found_numbers, rules, is_strict)
+                stored_types = StoredTypes(part_path, file, found_numbers, rules)
                 int96_names = {each.path for each in file.schema if each.physical_type == "INT96"}
                 exact_times = {
                     index: times
                     for index, name in enumerate(found_names)
-                    if has_exact_extras and index >= len(names) and name in int96_names
+                    if name in int96_names
+                    if rules.reads_cells_strictly or (has_exact_extras and index >= len(names))
                     if (times := _iterate_exact_times(source, name, batch_row_count))
                 }
                 for columns in _read_columns(

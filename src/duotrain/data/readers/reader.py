@@ -1,5 +1,6 @@
 """Streams a Parquet or CSV file as checked values. Silos import this only in a child process."""
 
+import logging
 import math
 from collections.abc import Collection, Generator, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -11,7 +12,6 @@ import numpy as np
 import pyarrow as pa
 
 from duotrain.compatibility.categories import LegacyDecoder, LegacyEncoder
-from duotrain.compatibility.category_forms import hashes_stored_notation
 from duotrain.config.job import Job
 from duotrain.data.cell_forms import ColumnForm, find_conflicts
 from duotrain.data.features import (
@@ -96,17 +96,18 @@ class TableReader:
     ) -> None:
         self._job, self._path, self._has_labels = job, path, has_labels
         self._names = names = job.data.column_names if has_labels else job.data.input_names
-        # Only a stored run depends on what its release accepted.
-        self._is_strict = not has_labels or job.get_rules().checks_tables_strictly
-        self._date_formats = read_date_formats(job, path, self._is_strict)
-        self._decoders = _create_category_decoders(job, has_labels, column_forms, self._is_strict)
+        self._rules = job.get_rules()
+        self._date_formats = read_date_formats(job, path, has_labels)
+        self._decoders = _create_category_decoders(job, has_labels, column_forms)
         key_names = [job.data.split_key] if reads_split_key and job.data.split_key else []
-        if not self._is_strict:
+        if not self._rules.reads_cells_strictly:
             key_names = [_match_name(name, names) for name in key_names]
         self._key_index = len(names) if key_names else None
         self._read_names = (*names, *key_names, *raw_names)
         self._raw_indexes = range(len(names) + len(key_names), len(self._read_names))
         self._is_text = is_csv_file(path)
+        if not self._rules.reads_cells_strictly:
+            self._report_ignored_formats()
         # Parsing text releases the GIL for long enough to gain from threads. Converting binary
         # columns does not: see journal/data-loading.md.
         has_threads = self._is_text and thread_count > 1
@@ -167,10 +168,10 @@ class TableReader:
         if (index := self._key_index) is None:
             return None
         column, mark = cells.columns[index], cells.decimal_mark
-        options = cells.date_formats.get(index), self._is_strict
+        options = cells.date_formats.get(index), self._rules.checks_tables_strictly
         with self._locate_column(cells, index) as location:
             hashes = hash_keys(column, location, mark, *options)
-            if self._is_strict:
+            if self._rules.checks_tables_strictly:
                 rows = np.arange(0, len(column), -(-len(column) // SAMPLE_SIZE))
                 location = replace(location, row_numbers=cells.row_numbers[rows])
                 sample = decode_key_texts(column.take(rows), location, mark, *options)
@@ -188,9 +189,18 @@ class TableReader:
                 0, f"cannot convert the cells ({cause}); store one number or short text per cell"
             ) from None
 
+    def _report_ignored_formats(self) -> None:
+        for name in sorted(self._date_formats.keys() - set(self._read_names)):
+            for index in match_name(self._names, name):
+                logging.getLogger(__name__).warning(
+                    "warning: %s: date_formats.%s is ignored, because a model from before 0.4.0 "
+                    "applies only date_formats.%s; rename the key only if its training had that",
+                    *(get_options_path(self._path), name, self._names[index]),
+                )
+
     def _resolve_date_formats(self, cells: CellBatch) -> dict[int, DateFormat]:
         """Match each format's name to the file's header, like any other name of a column."""
-        if not self._is_strict:
+        if not self._rules.reads_cells_strictly:
             formats = enumerate(map(self._date_formats.get, self._read_names))
             return {index: date_format for index, date_format in formats if date_format}
         job_names = [*self._job.data.column_names, self._job.data.split_key or ""]
@@ -210,7 +220,7 @@ class TableReader:
         return {index: date_format for index, date_format in formats if date_format}
 
     def _check_key_column(self, cells: CellBatch) -> None:
-        if self._key_index is None or not self._is_strict:
+        if self._key_index is None or not self._rules.checks_tables_strictly:
             return
         name = self._read_names[cells.header_indexes.index(cells.header_indexes[self._key_index])]
         for role, role_name in ("label", self._job.data.label), ("weight", self._job.data.weight):
@@ -238,15 +248,16 @@ def _match_name(key: str, names: Sequence[str]) -> str:
 
 
 def _create_category_decoders(
-    job: Job, is_training: bool, column_forms: Collection[ColumnForm], is_strict: bool
+    job: Job, is_training: bool, column_forms: Collection[ColumnForm]
 ) -> Mapping[str, CategoryDecoder | LegacyDecoder]:
     rules, specs = job.get_rules(), job.data.categorical.items()
     if not rules.folds_categories:
         return {
             name: LegacyDecoder(LegacyEncoder(spec, rules), is_training) for name, spec in specs
         }
+    is_strict = rules.reads_cells_strictly
     return {
-        name: CategoryDecoder(spec, find_conflicts(column_forms, name), is_strict)
+        name: CategoryDecoder(spec, find_conflicts(column_forms, name, is_strict), is_strict)
         for name, spec in specs
     }
 
@@ -273,7 +284,6 @@ def _read_cells(
         2 ** round(math.log2(_BATCH_VALUE_COUNT / len(set(read_names)))), _MAX_BATCH_ROW_COUNT
     )
     rules, names = job.get_rules(), job.data.column_names if has_labels else job.data.input_names
-    is_strict = not has_labels or rules.checks_tables_strictly
     number_names = set(names).difference(job.data.categorical)
     try:
         if is_parquet_table(path):
@@ -284,9 +294,8 @@ def _read_cells(
                 signature,
                 extra_names=read_names[len(names) :],
                 has_exact_extras=not has_labels,
-                number_names=number_names if is_strict else job.data.numeric,
+                number_names=number_names if rules.reads_cells_strictly else job.data.numeric,
                 rules=rules,
-                is_strict=is_strict,
             )
         elif is_csv_file(path):
             yield from read_csv_cells(
@@ -297,7 +306,7 @@ def _read_cells(
                 signature,
                 keeps_null_rows=not has_labels,  # A row of nulls is a valid row to score.
                 extra_names=read_names[len(names) :],
-                verbatim_names=job.data.categorical if hashes_stored_notation(rules) else (),
+                verbatim_names=job.data.categorical if rules.hashes_stored_notation else (),
                 quote_aware_columns=job.data.categorical if rules.normalizes_cell_forms else None,
             )
         else:

@@ -2,6 +2,7 @@
 
 import filecmp
 import os
+import re
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
 from pathlib import Path
@@ -13,6 +14,8 @@ from duotrain.errors import DataError
 # Smaller files, above all empty parts, can be equal by chance.
 MIN_COPIED_ROW_COUNT, _MIN_CSV_BYTES = 20, 100
 _SAMPLE_BYTES = 2**12
+# `Berlin (2)` can be a value, so only equal bytes show that such a partition is a copy.
+_NUMBERED_PARTITION = re.compile(r".*=.*\([0-9]+\)")
 
 
 class TableContent(NamedTuple):
@@ -29,14 +32,26 @@ def check_copied_parts(table_path: Path, parts: Sequence[Path]) -> None:
     directories = {parent for part in parts for parent in part.relative_to(table_path).parents}
     for directory in sorted(directories):
         match = COPY_STEM.fullmatch(directory.name)
-        if match and directory.parent / match[1] in directories:
+        is_value = _NUMBERED_PARTITION.fullmatch(directory.name)
+        if match and not is_value and directory.parent / match[1] in directories:
             raise DataError(
                 f"{table_path / directory}: the name is that of a copy of {match[1]}, whose rows "
                 "would be read twice; remove the directory, or rename it if it holds other rows"
             )
-    for original, copy in _iterate_equal_files(parts):
-        if _read_shape(copy)[0] >= MIN_COPIED_ROW_COUNT:
-            raise _create_copy_error(original, copy)
+    parts_by_partition: dict[tuple[str, ...], list[Path]] = {}
+    for part in parts:
+        names = list_partition_names(part.relative_to(table_path))
+        stems = (match[1] if (match := COPY_STEM.fullmatch(name)) else name for name in names)
+        parts_by_partition.setdefault(tuple(stems), []).append(part)
+    for group in parts_by_partition.values():
+        for original, copy in _iterate_equal_files(group):
+            if _read_shape(copy)[0] >= MIN_COPIED_ROW_COUNT:
+                raise _create_copy_error(original, copy)
+
+
+def list_partition_names(relative_path: Path) -> list[str]:
+    """Return a part's directories `name=value`. Equal rows in two partitions are no copies."""
+    return [name for name in relative_path.parent.parts if "=" in name]
 
 
 def check_copied_tables(tables: Iterable[tuple[str, Path, list[Path]]]) -> None:

@@ -18,6 +18,7 @@ from duotrain.errors import DataError
 PARQUET_SUFFIXES = (".parquet", ".parq", ".pq", ".pqt")
 CSV_SUFFIXES = (".csv", ".tsv")
 CODEC_BY_SUFFIX = {".gz": "gzip", ".bz2": "bz2", ".zst": "zstd", ".lz4": "lz4"}
+CHECKSUM_FILE_NAME = ".checksums.json"  # At the root of an S3 copy. No bucket has such a name.
 OPTIONS_SUFFIX = ".toml"
 SUPPORTED_FORMS = ".parquet, .csv, .csv.gz or a directory of Parquet part files"
 
@@ -353,3 +354,7 @@ def _get_status(path: Path) -> os.stat_result:
         return path.stat()
     except OSError as error:
         raise create_read_error(path, error) from error
+
+
+def is_in_s3_copy(path: Path) -> bool:
+    return any(os.access(parent / CHECKSUM_FILE_NAME, os.F_OK) for parent in path.parents)

@@ -3,7 +3,8 @@
 import os
 import re
 from collections.abc import Callable, Iterator, Sequence
-from pathlib import Path
+from itertools import takewhile
+from pathlib import Path, PurePath
 
 import msgspec
 
@@ -47,21 +48,27 @@ def check_ancestors(path: Path) -> None:
     """Raise DataError if `path`, or the target of this link, lies in a table that has a log."""
     target = Path(os.path.realpath(path))
     _check_entry_name(target, path)
-    is_partition = target.is_dir() and "=" in target.name
+    partitioned_directories = list_partitioned_directories(target) if target.is_dir() else []
     for directory in target.parents:
         _check_entry_name(directory, path)
         _check_table_root(directory, path)
-        if is_partition:
+        if directory in partitioned_directories:
             _check_writer_state(directory)
-            is_partition = "=" in directory.name
 
 
-def find_log_markers(list_paths: Callable[[str], list[str]]) -> Iterator[str]:
+def list_partitioned_directories(directory: PurePath) -> list[PurePath]:
+    """Return the ancestors of which `directory` is a partition, or a partition's partition."""
+    partitions = takewhile(lambda each: "=" in each.name, [directory, *directory.parents])
+    return [partition.parent for partition in partitions]
+
+
+def find_log_markers(list_paths: Callable[[str], list[str]], is_partitioned: bool) -> Iterator[str]:
     """Yield the relative paths in one directory for which `check_ancestors` can refuse a table.
 
     `list_paths` returns the relative paths that start with a prefix, up to their next slash.
+    `is_partitioned` tells whether the table is a partition of this directory.
     """
-    for name in *_FORMAT_BY_LOG_NAME, *_WRITER_STATE_NAMES:
+    for name in *_FORMAT_BY_LOG_NAME, *(_WRITER_STATE_NAMES if is_partitioned else ()):
         if not {name, f"{name}/", name + DIRECTORY_MARKER_SUFFIX}.isdisjoint(list_paths(name)):
             yield name
     for name, pattern in _FORMAT_BY_LOG_FILE:

@@ -74,13 +74,14 @@ def add_category_indexes(
     for name in columns:
         encoder = CategoryEncoder(specs[name])
         groups.setdefault(_TextRules.from_encoder(encoder), {})[name] = encoder
-    results = {}
+    results, is_strict = {}, builder.model.job.get_rules().reads_cells_strictly
     for rules, encoders in groups.items():
         vectors, positions = zip(*(_add_unique(builder, columns[n]) for n in encoders), strict=True)
         parts = add_chunked_map(builder, vectors, _TEXT_TYPES, partial(_add_texts, rules))
         for name, raw_texts, rows, part in zip(encoders, vectors, positions, parts, strict=True):
+            conflicts = find_conflicts(forms, name, is_strict)
             indexes, is_invalid = _add_encoding(
-                builder, encoders[name], raw_texts, _Texts(*part), find_conflicts(forms, name)
+                builder, encoders[name], raw_texts, _Texts(*part), conflicts
             )
             results[name] = (
                 builder.add_node("Gather", indexes, rows),

@@ -26,6 +26,7 @@ MIN_RSA_BITS = 2048
 _TLS_CURVES = (ec.SECP256R1, ec.SECP384R1, ec.SECP521R1)
 _USAGES = x509.ExtendedKeyUsage([ExtendedKeyUsageOID.CLIENT_AUTH, ExtendedKeyUsageOID.SERVER_AUTH])
 _PEM_BODY_PATTERN = re.compile(rb"-----BEGIN [^-]+-----([^-]+)-----END ")
+_CERTIFICATE_BOUNDARY_PATTERN = re.compile(rb"(?:BEGIN|END) (?:[A-Z0-9 ]*CERTIFICATE|PKCS7)-")
 _NOT_A_CERTIFICATE = (
     "not a duotrain certificate; use the certificate.pem that `duotrain keygen` made, or a "
     "CA's certificate in PEM, DER or PKCS #7 format"
@@ -179,14 +180,20 @@ def _encode_certificate(certificate: x509.Certificate) -> str:
 
 
 def _parse_chain(content: bytes) -> list[x509.Certificate]:
-    """PEM labels are ignored, because a Windows CA labels its PKCS #7 chain `CERTIFICATE`."""
+    """PEM labels are ignored, because a Windows CA labels its PKCS #7 chain `CERTIFICATE`.
+
+    Return nothing if a certificate's block is damaged, because its issuer would pass for the leaf.
+    """
     if chain := _parse_der(content):
         return chain
-    text = convert_utf16(content)
+    text, blocks = convert_utf16(content), []
     for body in _PEM_BODY_PATTERN.findall(text) or [text]:
         with contextlib.suppress(ValueError):
-            chain += _parse_der(base64.b64decode(body))
-    return chain
+            if block := _parse_der(base64.b64decode(body)):
+                blocks.append(block)
+    if len(_CERTIFICATE_BOUNDARY_PATTERN.findall(text)) > 2 * len(blocks):
+        return []
+    return [certificate for block in blocks for certificate in block]
 
 
 def _parse_der(content: bytes) -> list[x509.Certificate]:

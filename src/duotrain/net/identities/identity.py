@@ -77,6 +77,8 @@ class Identity:
     storage_key: bytes = field(repr=False)
     credentials: tuple[Credential, ...] = field(repr=False)
     is_encrypted: bool = False
+    is_administrator: bool = False
+    """Whether `keygen` loaded it, and no node; see `is_exposed`."""
 
     @property
     def certificate(self) -> str:
@@ -111,20 +113,23 @@ def has_identity(directory: Path) -> bool:
     return os.access(directory / _METADATA_FILE_NAME, os.F_OK)
 
 
-def load_identity(directory: Path) -> Identity:
+def load_identity(directory: Path, *, is_administrator: bool = False) -> Identity:
     """Read an identity. Refuse key files that other users can access."""
     metadata_path = directory / _METADATA_FILE_NAME
     try:
-        content = _read_private_file(metadata_path)
+        content = _read_private_file(metadata_path, is_administrator)
         metadata = msgspec.json.decode(content, type=_Metadata | _EncryptedMetadata)
     except (msgspec.MsgspecError, UnicodeError):
         raise ConfigError(
             f"{metadata_path} is corrupt or has another format version; restore it from a backup"
         ) from None
     if isinstance(metadata, _Metadata):
-        return reload_credentials(Identity(metadata.name, directory, metadata.storage_key, ()))
-    storage_key = decrypt_secret(metadata.encrypted_storage_key, metadata_path)
-    return reload_credentials(Identity(metadata.name, directory, storage_key, (), True))
+        storage_key, is_encrypted = metadata.storage_key, False
+    else:
+        storage_key = decrypt_secret(metadata.encrypted_storage_key, metadata_path)
+        is_encrypted = True
+    identity = Identity(metadata.name, directory, storage_key, (), is_encrypted, is_administrator)
+    return reload_credentials(identity)
 
 
 def reload_credentials(identity: Identity) -> Identity:
@@ -155,7 +160,7 @@ def rotate_certificate(directory: Path, validity: timedelta = DEFAULT_VALIDITY) 
     A node uses its newest certificate that its consortium file lists, so it can still restart
     while the new certificate is being distributed.
     """
-    _add_credential(identity := load_identity(directory), validity)
+    _add_credential(identity := load_identity(directory, is_administrator=True), validity)
     return reload_credentials(identity)
 
 
@@ -267,16 +272,16 @@ def _find_key_paths(directory: Path) -> dict[int, Path]:
 
 def _read_credential(identity: Identity, key_path: Path) -> Credential:
     """Any certificates after the first are its issuers', which no peer needs."""
-    content = _read_private_file(key_path)
+    content = _read_private_file(key_path, identity.is_administrator)
     match = _CERTIFICATE_PATTERN.search(content.decode("latin-1"))
     if match is None:
         raise ConfigError(f"{key_path} holds no certificate; restore it from a backup")
     return Credential(match[0] + "\n", key_path, _find_password(identity, key_path, content))
 
 
-def _read_private_file(path: Path) -> bytes:
+def _read_private_file(path: Path, is_administrator: bool) -> bytes:
     try:
-        if is_exposed(path):
+        if is_exposed(path, is_administrator):
             raise ConfigError(
                 f"{path} is accessible to other users; run `chmod 600` on it, "
                 "or give its volume the mode 0440 and this process's group"
@@ -291,16 +296,24 @@ def _read_private_file(path: Path) -> bytes:
 def _write_file(path: Path, content: bytes, mode: int) -> None:
     """Replace `path` atomically and durably. The file has `mode` from its creation.
 
-    If the node reads the identity through its group, the file gets that group and its access.
+    If the node reads the identity through its group, the file gets the access of identity.json.
     """
     try:
         create_directory(path.parent, PRIVATE_DIRECTORY_MODE)
         with open_replacement(path, mode=mode) as file:
             with contextlib.suppress(FileNotFoundError):
-                status = (path.parent / _METADATA_FILE_NAME).stat()
-                if status.st_mode & stat.S_IRGRP and status.st_gid != os.getegid():
-                    os.fchown(file.fileno(), -1, status.st_gid)
-                    os.fchmod(file.fileno(), mode | stat.S_IRGRP)
+                _copy_group_access((path.parent / _METADATA_FILE_NAME).stat(), file.fileno(), mode)
             file.write(content)
     except OSError as error:
         raise ConfigError(f"cannot write {path}: {error.strerror}") from error
+
+
+def _copy_group_access(metadata_status: os.stat_result, descriptor: int, mode: int) -> None:
+    if not metadata_status.st_mode & stat.S_IRGRP:
+        return
+    owner_id = os.geteuid() or metadata_status.st_uid  # Only root can set another owner.
+    os.fchown(descriptor, owner_id, metadata_status.st_gid)
+    # `is_exposed` refuses a group-readable file that the process can write.
+    if owner_id != metadata_status.st_uid or not metadata_status.st_mode & stat.S_IWUSR:
+        mode &= ~stat.S_IWUSR
+    os.fchmod(descriptor, mode | stat.S_IRGRP)

@@ -60,7 +60,7 @@ class HttpProxy:
             sock = await connect_socket(self.address, "the proxy", failures)
         except NetworkError as error:
             raise ProxyError(f"{_PREFIX} is unreachable: {error}") from error
-        with contextlib.ExitStack() as cleanup, failures.record_failure(sock):
+        with contextlib.ExitStack() as cleanup, failures.record_failure(sock, is_handshake=False):
             cleanup.enter_context(sock)
             try:
                 async with asyncio.timeout(RESPONSE_TIMEOUT_SECONDS):

@@ -11,7 +11,7 @@ BYTES_PER_MBIT = 125_000
 MAX_WAITER_AGE_SECONDS = 0.02
 """A process that has not polled for this long does not delay the others."""
 
-_PACING_RATE, _HEADER_SIZE = range(2)
+_PACING_RATE, _HAS_UPLOAD_LIMIT, _HEADER_SIZE = range(3)
 _SLOT_SIZE = 7
 _FREE_TIME, _PRIORITY, _QUEUE_TIME, _POLL_TIME = range(4)
 _SENT_BYTES, _RECEIVED_BYTES, _CONGESTION_TIME = range(4, _SLOT_SIZE)
@@ -47,15 +47,17 @@ class AccessLink:
         self._columns = [values[_HEADER_SIZE + i :: _SLOT_SIZE] for i in range(_SLOT_SIZE)]
         if not process_index:
             values[_PACING_RATE] = self._pacing_rate
+            values[_HAS_UPLOAD_LIMIT] = self._max_upload_rate < math.inf
 
     @property
     def has_upload_limit(self) -> bool:
         """Whether an operator has set an upper bound."""
-        return self._max_upload_rate < math.inf
+        return bool(self._values[_HAS_UPLOAD_LIMIT])
 
     def limit_upload_rate(self, bytes_per_second: float) -> None:
         """Apply an operator's upper bound."""
         self._max_upload_rate = bytes_per_second
+        self._values[_HAS_UPLOAD_LIMIT] = bytes_per_second < math.inf
         self.set_measured_rates(self.rates, self._pacing_rate)
 
     def set_measured_rates(self, rates: LinkRates, pacing_rate: float = math.inf) -> None:

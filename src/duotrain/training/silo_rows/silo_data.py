@@ -147,7 +147,7 @@ class SiloData:
 
     def open_tables(self, statistics: Statistics) -> None:
         forms, rules = (self._validation_forms, statistics.column_forms), self._job.get_rules()
-        check_validation_forms(self._files[-1][1], *forms, rules.checks_tables_strictly)
+        check_validation_forms(self._files[-1][1], *forms, rules.reads_cells_strictly)
         tables = [
             open_table(job, path, statistics, cache, isolate=self._isolate)
             for job, path, cache in self._files

@@ -22,11 +22,11 @@ from duotrain.data.profiling.profile import (
     summarize_moments,
 )
 from duotrain.data.profiling.profile_warnings import (
-    COPIED_SHARE,
     find_anomalies,
     find_differences,
     find_holdout_anomalies,
 )
+from duotrain.data.profiling.repeated_rows import COPIED_SHARE
 from duotrain.data.profiling.row_samples import estimate_repeated_share
 from duotrain.data.statistics import ALL_NULL_STD, Statistics, decode_moments
 from duotrain.data.weight_totals import get_min_weight
