@@ -27,8 +27,15 @@ An amendment with another release step or a rewind still reopens a finished run.
 ## The end of a fetch
 
 The first draft ended a fetch once every party had an outcome. In 0.3.0's logs the servers usually have none, because they were stopped while they lingered, so
-every old fetch would have taken its slot again. It now ends with the banks' outcomes. A bank that has the model reports after 60 s, because it cannot
-know whether its other machine lacks it.
+every old fetch would have taken its slot again. It now ends with the banks' outcomes.
+
+The first fix also started no silo at a bank with a `result.json`. The independent `agent-fixes` test showed two regressions: a deleted model file was never restored,
+and an omitted validation could not be added. The silo already decides both, so every bank starts it again, and only its failure is ignored.
+
+## A run's workers and standbys
+
+The first fix kept the layout that each machine had at its first start. The same test started a run while the parties installed a file with a second worker, and the
+run never trained. A bank with an empty disk had nothing to keep. The orchestrator's assignment now states the layout, and a machine that lacks one of its processes waits with that reason.
 
 ## A departed party's statements
 

@@ -9,9 +9,9 @@ everywhere. A bank that needed over 80 s to load its table got no model.
 
 **Cause.** An amendment discarded all outcomes and started every node, and the coordinators lingered for 60 s.
 
-**Fix.** Outcomes stay valid until the run table changes. A fetch starts no silo that has the model, cannot fail the run, and lasts until
+**Fix.** Outcomes stay valid until the run table changes. A fetch cannot fail the run, and lasts until
 every bank has reported, for at most an hour.
 
-**Cost.** A fetch holds a slot for at least 60 s.
+**Cost.** A fetch with a dead bank's agent holds a slot for an hour.
 
 **Test.** `test_fetch_holds_a_slot_and_cannot_fail_the_run`, `test_final_state_never_changes_in_any_order_of_arrival`.

@@ -8,7 +8,7 @@
 
 **Cause.** A missing run counted as open.
 
-**Fix.** It is an error after 10 s, if the agent is connected to both servers' agents.
+**Fix.** It is an error after 40 s, if the agent is connected to both servers' agents.
 
 **Cost.** None.
 

@@ -3,6 +3,7 @@
 import logging
 import math
 import time
+import tomllib
 from collections.abc import Iterable
 from typing import Literal, NoReturn, TypeAlias
 
@@ -31,6 +32,7 @@ class Approver:
         self._settings, self._store = settings, store
         self._assessments: dict[str, tuple[Assessment, float]] = {}
         self._approval_time = 0.0
+        self._warm_starts: dict[str, str] = {}
 
     async def apply_policy(self) -> NoReturn:
         """Assess one job at a time, and decide on each run for which the policy does."""
@@ -240,7 +242,14 @@ class Approver:
             return run.submission.dataset if (run := index.find_run(run_id)) else None
 
         approvals = (each for each in unpublished if isinstance(each, Approval))
-        return PrivateRuns([*index.own_approvals, *approvals], get_dataset)
+        return PrivateRuns([*index.own_approvals, *approvals], get_dataset, self._read_warm_start)
+
+    def _read_warm_start(self, run_id: str) -> str | None:
+        """Call only for an approved run, whose job an assessment has parsed."""
+        if run_id not in self._warm_starts and self._store.index.find_run(run_id):
+            document = tomllib.loads(self._store.read_job(run_id))
+            self._warm_starts[run_id] = document.get("model", {}).get("warm_start", "")
+        return self._warm_starts.get(run_id)
 
     def _create_approval(
         self, run: Run, proposal: Proposal, assessment: Assessment, is_automatic: bool
@@ -260,6 +269,6 @@ class Approver:
             slot_count=settings.policy.max_concurrent_runs,
             consents=settings.policy.list_consents() if settings.role == "silo" else (),
             private_seed=seed,
-            warm_start=warm_start.digest if warm_start else None,
+            warm_start=warm_start.digest if warm_start else "",
             max_private_runs=settings.policy.max_private_runs if is_automatic else None,
         )

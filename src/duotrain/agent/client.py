@@ -8,7 +8,7 @@ from pathlib import Path
 from duotrain.agent.approver import Decision
 from duotrain.agent.audit_log import find_statement
 from duotrain.agent.control import DecisionRequest, send_decision
-from duotrain.agent.run_list import ARRIVAL_TIMEOUT_SECONDS, RunInfo, read_run_list
+from duotrain.agent.run_list import RunInfo, is_agent_running, read_run_list
 from duotrain.agent.settings import Member
 from duotrain.agent.statements import Amendment, Rewind, Submission
 from duotrain.agent.submitter import (
@@ -24,6 +24,8 @@ from duotrain.storage.state_directory import translate_path_errors
 PathLike = str | os.PathLike[str]
 DEFAULT_CONSORTIUM_PATH = "consortium.toml"
 POLL_INTERVAL_SECONDS = 0.2
+UNKNOWN_RUN_TIMEOUT_SECONDS = 40.0
+"""An agent takes 30 s to notice a silent partition."""
 
 
 @translate_path_errors()
@@ -112,13 +114,17 @@ def wait_for_runs(
 ) -> list[RunInfo]:
     """Return the runs, in the order of `run_ids`, once none is pending, queued or training."""
     ids, started_at = list(map(check_run_id, _list_ids(run_ids))), time.monotonic()
+    connected_at = started_at
     while True:
         runs = {run.id: run for run in list_runs(state_directory)}
         open_ids = [run_id for run_id in ids if run_id not in runs or runs[run_id].is_open]
         if not open_ids:
             return [runs[run_id] for run_id in ids]
-        for run_id in open_ids if time.monotonic() - started_at > ARRIVAL_TIMEOUT_SECONDS else ():
-            if run_id not in runs and not read_run_list(Path(state_directory)).disconnected_servers:
+        directory = Path(state_directory)
+        if not is_agent_running(directory) or read_run_list(directory).disconnected_servers:
+            connected_at = time.monotonic()
+        elif time.monotonic() > connected_at + UNKNOWN_RUN_TIMEOUT_SECONDS:
+            for run_id in sorted(set(ids) - runs.keys()):
                 raise ConfigError(f"this agent has no run {run_id}; see `duotrain runs`")
         if timeout_seconds is not None and time.monotonic() - started_at > timeout_seconds:
             raise DuotrainError(

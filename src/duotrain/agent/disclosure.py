@@ -16,12 +16,18 @@ EVALUATION_SEED = -1
 
 
 class PrivateRuns:
-    """The private runs in a bank's `approvals`. `get_dataset` gives None for an unknown run."""
+    """The private runs in a bank's `approvals`.
+
+    `get_dataset` and `read_warm_start` take a run ID, and give None for an unknown run.
+    """
 
     def __init__(
-        self, approvals: Iterable[Approval], get_dataset: Callable[[str], str | None]
+        self,
+        approvals: Iterable[Approval],
+        get_dataset: Callable[[str], str | None],
+        read_warm_start: Callable[[str], str | None],
     ) -> None:
-        self._get_dataset = get_dataset
+        self._get_dataset, self._read_warm_start = get_dataset, read_warm_start
         self._approvals_by_run = defaultdict[str, list[Approval]](list)
         for approval in sorted(approvals, key=lambda each: each.time):
             if approval.private_seed is not None:
@@ -74,7 +80,10 @@ class PrivateRuns:
 
     def _describe_pair(self, approval: Approval, other: Approval) -> str:
         seeds = approval.private_seed, other.private_seed
-        warm_starts = approval.warm_start, other.warm_start
+        warm_starts = [approval.warm_start, other.warm_start]
+        if warm_starts.count(None) == 1:  # Two approvals of release 0.3.0 stand as they were made.
+            index = warm_starts.index(None)
+            warm_starts[index] = self._read_warm_start((approval, other)[index].run_id)
         datasets = {self._get_dataset(approval.run_id), self._get_dataset(other.run_id)}
         if seeds == (EVALUATION_SEED, EVALUATION_SEED):
             return (

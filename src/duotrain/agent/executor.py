@@ -10,9 +10,9 @@ from duotrain.agent import runner
 from duotrain.agent.approver import Approver
 from duotrain.agent.assessment import Assessment
 from duotrain.agent.launch_plan import (
-    AMENDED_LINGER_SECONDS,
     ChangedModelError,
     create_launch,
+    read_started_consortium,
     write_run_consortium,
     write_run_inputs,
 )
@@ -26,14 +26,13 @@ from duotrain.agent.run_files import (
     read_node_result,
     write_json_file,
 )
-from duotrain.agent.run_list import list_released_steps
+from duotrain.agent.run_list import list_released_steps, read_released_result
 from duotrain.agent.runs import OPEN_STATES, Run, get_slot_holders
 from duotrain.agent.settings import Settings
 from duotrain.agent.slots import SILO, STANDBY
 from duotrain.agent.statements import Outcome, OutcomeState, sanitize_text
 from duotrain.agent.store import StatementStore
-from duotrain.errors import DuotrainError
-from duotrain.silo.state_files.release_store import read_intact_result
+from duotrain.errors import ConfigError, DuotrainError
 from duotrain.storage.atomic_file import PRIVATE_DIRECTORY_MODE, create_directory
 
 FINISH_TIMEOUT_SECONDS = 20.0
@@ -55,7 +54,6 @@ class Executor:
         self._stop_times: dict[str, float] = {}
         self._start_times: dict[str, float] = {}
         self._current_consortium_ids: set[str] = set()
-        self._fetch_times: dict[tuple[str, int], float] = {}
         self._checked_stop_ids: set[str] = set()
         runs_directory = settings.options.state_directory / RUNS_DIRECTORY_NAME
         self.running_ids = {p.name for p in runs_directory.glob("*") if RunFiles(p).has_runner()}
@@ -130,7 +128,10 @@ class Executor:
                     difference,
                 )
             if job_run := self._approver.get_job_run(run):
-                write_run_consortium(self._settings, run, job_run, launch.slot)
+                try:
+                    write_run_consortium(self._settings, run, job_run, launch.slot)
+                except ConfigError as error:
+                    _LOGGER.warning("run %s keeps its certificates: %s", run.id, error)
 
     def _start_run(self, run: Run, slot: int) -> str:
         """Start the runner if it is due. Return what prevents that, or an empty string."""
@@ -145,15 +146,14 @@ class Executor:
         outcome = run.outcomes.get(settings.name)
         if outcome and outcome.state == "finished" and not files.job_path.exists():
             return ""  # The nodes' state is lost, and they must not train again.
-        if run.is_fetching and not result and self._report_stored_model(run):
-            return ""
         delay_seconds = FINISH_TIMEOUT_SECONDS if result else RESTART_DELAY_SECONDS
         if time.monotonic() < self._start_times.get(run.id, -delay_seconds) + delay_seconds:
             return ""
         problem = self._store.describe_synchronization(settings)
         if problem and not files.job_path.exists():
             return problem
-        if difference := settings.describe_party_difference(run.submission, is_exact=False):
+        difference = settings.describe_party_difference(run.submission, is_exact=False)
+        if difference and not read_started_consortium(files, run):
             return difference
         assessment = self._approver.get_assessment(run.id)
         if assessment is None or job_run is None or not (job_run is run or settings.is_primary):
@@ -213,20 +213,9 @@ class Executor:
 
     def _read_model_result(self, run: Run) -> dict[str, Any]:
         """Return this bank's result.json if it is that of the run's final release, or else {}."""
-        result = read_intact_result((files := self._get_files(run.id)).path / SILO)
-        is_released = result.get("steps") in list_released_steps(run, files, self._settings.name)
-        return result if is_released else {}
-
-    def _report_stored_model(self, run: Run) -> bool:
-        """Return whether this bank has the model that is being fetched, and so needs no silo.
-
-        It reports that after a delay, in which its other machines can fetch the model.
-        """
-        if result := self._read_model_result(run):
-            started_at = self._fetch_times.setdefault((run.id, run.revision), time.monotonic())
-            if self._settings.is_primary and time.monotonic() > started_at + AMENDED_LINGER_SECONDS:
-                self._publish_outcome(run, "finished", result["steps"])
-        return bool(result)
+        files = self._get_files(run.id)
+        steps = list_released_steps(run, files, self._settings.name)
+        return read_released_result(files.path / SILO, steps)
 
     def _report_stop(self, run: Run) -> None:
         """Tell the other parties of a model that this bank received before the run's stop."""

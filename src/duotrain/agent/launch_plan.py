@@ -15,8 +15,10 @@ from duotrain.agent.slots import (
     COORDINATOR,
     SILO,
     STANDBY,
+    get_layout,
     get_node_addresses,
     get_slot_server,
+    select_layout,
 )
 from duotrain.config.consortium import (
     Address,
@@ -48,36 +50,48 @@ class ChangedModelError(DuotrainError):
 def write_run_consortium(settings: Settings, run: Run, job_run: Run, slot: int) -> Consortium:
     """Write and return the run's parties, with this agent's current certificates and addresses.
 
-    Within a revision, the run keeps its workers and standbys, and any bank that has left the
-    agent's file. Every other party has its current certificates, so a dropped one is refused.
+    Within a revision, the run keeps the workers and standbys of its assignment, and any bank that
+    has left the agent's file. Every other party has its current certificates, so a dropped one is
+    refused. Raise ConfigError if neither the agent's file nor the run's has one of its processes.
     """
     files = get_run_files(settings.options.state_directory, run.id)
-    servers = [get_slot_server(server, slot) for server in settings.consortium.servers]
-    silos = {silo.name: silo for silo in settings.consortium.silos}
-    if previous := _read_started_consortium(files, run):
-        silos = {silo.name: silo for silo in previous.silos} | silos
-        if list(map(_list_layout, servers)) != list(map(_list_layout, previous.servers)):
-            certificates = settings.certificates
-            servers = [
-                replace(each, certificates=tuple(certificates.get(each.name, each.certificates)))
-                for each in previous.servers
-            ]
+    previous = read_started_consortium(files, run)
+    layout = (run.assignment and run.assignment.layout) or get_layout(
+        previous or settings.consortium
+    )
+    silos = {
+        silo.name: silo for each in (previous, settings.consortium) if each for silo in each.silos
+    }
+    current_servers = [get_slot_server(server, slot) for server in settings.consortium.servers]
+    names = [server.name for server in current_servers]
+    is_current = names == [run.submission.orchestrator, run.submission.helper]
+    servers = select_layout(current_servers, layout) if is_current else None
+    if servers is None and previous:
+        certificates = settings.certificates
+        previous_servers = [
+            replace(each, certificates=tuple(certificates.get(each.name, each.certificates)))
+            for each in previous.servers
+        ]
+        servers = select_layout(previous_servers, layout)
+    if servers is None:
+        raise ConfigError(
+            f"the run has {layout.worker_count} worker(s) per server and "
+            f"{sum(layout.has_standbys)} standby(s), and {settings.options.consortium_path} lacks "
+            "one of them; install the orchestrator's file, or amend the run"
+        )
     run_silos = tuple(silo for name, silo in silos.items() if name in run.submission.silos)
     consortium = Consortium(servers[0], servers[1], run_silos, job_run.table)
     write_consortium(files.consortium_path, consortium)
     return consortium
 
 
-def _read_started_consortium(files: RunFiles, run: Run) -> Consortium | None:
+def read_started_consortium(files: RunFiles, run: Run) -> Consortium | None:
+    """Return the run's file, if this machine has started nodes for the run's revision."""
     launch = files.read_launch()
     if (launch.revision if launch else files.read_revision()) == run.revision:
         with contextlib.suppress(ConfigError):
             return load_consortium(files.consortium_path)
     return None
-
-
-def _list_layout(server: Server) -> list[str]:
-    return [server.name, *get_node_addresses(server)]
 
 
 def write_run_inputs(settings: Settings, run: Run, job: str, assessment: Assessment) -> None:

@@ -15,6 +15,7 @@ from duotrain.agent.runs import OPEN_STATES, Run, RunState
 from duotrain.agent.slots import SILO
 from duotrain.agent.statements import Amendment, Rewind
 from duotrain.errors import ConfigError
+from duotrain.model_file import MODEL_FILE_NAME
 from duotrain.monitoring.status_files import read_node_status
 from duotrain.silo.state_files.release_store import read_intact_result
 
@@ -80,6 +81,13 @@ def list_released_steps(run: Run, files: RunFiles, party_name: str) -> list[int]
     return sorted(run.list_finished_steps(party_name)) if is_current else []
 
 
+def read_released_result(silo_directory: Path, released_steps: list[int]) -> dict[str, Any]:
+    """Return result.json if it is that of the final release and has its model, or else {}."""
+    result = read_intact_result(silo_directory)
+    has_model = result.get("trial") or (silo_directory / MODEL_FILE_NAME).exists()
+    return result if has_model and result.get("steps") in released_steps else {}
+
+
 def describe_run(run: Run, state_directory: Path, node_name: str) -> RunInfo:
     """Return what the statements say about `run`, and how its nodes ended on this machine."""
     submission, files = run.submission, get_run_files(state_directory, run.id)
@@ -137,8 +145,8 @@ def read_run_list(state_directory: Path) -> RunList:
                 # Another party's outcome may have stopped the runner before it stored this cause.
                 info.reason = status.detail
         if info.state == "finished" and directory.name == SILO and not info.verified_run_id:
-            result = read_intact_result(directory)
-            if result.get("steps") in run_list.released_steps.get(info.id, [info.committed_step]):
+            steps = run_list.released_steps.get(info.id, [info.committed_step])
+            if result := read_released_result(directory, steps):
                 info.model_digest = result.get("model_digest")
                 info.validation = result.get("validation") or {}
             else:

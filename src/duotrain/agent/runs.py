@@ -17,6 +17,7 @@ from duotrain.agent.statements import (
     Approval,
     Assignment,
     Cancellation,
+    Layout,
     Outcome,
     Rejection,
     Statement,
@@ -271,7 +272,9 @@ def get_slot_holders(runs: Iterable[Run]) -> dict[int, Run]:
     return holders
 
 
-def plan_assignments(runs: list[Run], party_name: str, max_sequence: int) -> list[Assignment]:
+def plan_assignments(
+    runs: list[Run], party_name: str, max_sequence: int, layout: Layout | None = None
+) -> list[Assignment]:
     """Give the free slots to the approved runs that hold none, in the order of `runs`."""
     holders, assignments = get_slot_holders(runs), list[Assignment]()
     for run in runs:
@@ -285,6 +288,7 @@ def plan_assignments(runs: list[Run], party_name: str, max_sequence: int) -> lis
                     revision=run.revision,
                     slot=slot,
                     sequence=max_sequence + 1 + len(assignments),
+                    layout=run.assignment.layout if run.assignment else layout,
                 )
                 assignments.append(assignment)
     return assignments

@@ -22,16 +22,16 @@ from duotrain.agent.run_list import (
     RunList,
     describe_run,
     list_released_steps,
+    read_released_result,
 )
 from duotrain.agent.runs import Run, get_slot_holders, plan_assignments
 from duotrain.agent.settings import AgentOptions, Settings
-from duotrain.agent.slots import SILO
+from duotrain.agent.slots import SILO, get_layout
 from duotrain.agent.store import StatementStore
 from duotrain.agent.submitter import confirm_statements
 from duotrain.errors import ConfigError, DuotrainError, StorageError
 from duotrain.monitoring.status_files import write_atomically
 from duotrain.runtime.certificate_expiry import WARNING_INTERVAL_SECONDS, iterate_expiry_warnings
-from duotrain.silo.state_files.release_store import read_intact_result
 from duotrain.storage.atomic_file import PRIVATE_DIRECTORY_MODE, PRIVATE_MODE, create_directory
 from duotrain.storage.file_locks import check_lock_support
 from duotrain.system.internal_errors import get_first_error
@@ -86,7 +86,9 @@ class Agent:
                         or not settings.describe_party_difference(run.submission, is_exact=False)
                     )
                 ]
-                assignments = plan_assignments(runs, settings.name, store.index.max_sequence)
+                assignments = plan_assignments(
+                    runs, settings.name, store.index.max_sequence, get_layout(settings.consortium)
+                )
                 store.publish_statements(settings, assignments)
             self.executor.reconcile_runners()
             self._write_run_list()
@@ -159,10 +161,10 @@ class Agent:
             files, is_running = get_run_files(directory, run.id), run.id in running_ids
             if run.state == "finished":
                 steps = released_steps[run.id] = list_released_steps(run, files, settings.name)
-                if run.has_fetch:  # Only a silo that lacks the model takes part in it.
-                    lacks_model = read_intact_result(files.path / SILO).get("steps") not in steps
-                    is_due = run.is_fetching and lacks_model and not files.read_result(run.revision)
+                if run.has_fetch:  # Only a bank that lacks the model waits for it.
+                    is_due = run.is_fetching and not files.read_result(run.revision)
                     is_running = settings.role == "silo" and (is_running or is_due)
+                    is_running = is_running and not read_released_result(files.path / SILO, steps)
                 if is_running:
                     info.state = "training"  # The nodes of this machine still write their results.
             if info.state == "training" and run.needs_nodes and run.id not in holder_ids:

@@ -1,7 +1,10 @@
 """The addresses of concurrent runs. Each slot has fixed ports, so firewall rules never change."""
 
+from collections.abc import Sequence
+
 from msgspec.structs import replace
 
+from duotrain.agent.statements import Layout
 from duotrain.config.consortium import Address, Consortium, Server
 from duotrain.errors import ConfigError
 
@@ -24,6 +27,22 @@ def get_slot_server(server: Server, slot: int) -> Server:
     standby = server.standby and get_slot_address(server.standby, slot)
     address = get_slot_address(server.address, slot)
     return replace(server, address=address, workers=workers, standby=standby, agent=None)
+
+
+def get_layout(consortium: Consortium) -> Layout:
+    orchestrator, helper = consortium.servers
+    return Layout(len(helper.workers), (bool(orchestrator.standby), bool(helper.standby)))
+
+
+def select_layout(servers: Sequence[Server], layout: Layout) -> list[Server] | None:
+    """Return `servers` with only the processes of `layout`, or None if they lack one."""
+    selected = []
+    for server, has_standby in zip(servers, layout.has_standbys, strict=True):
+        if len(server.workers) < layout.worker_count or (has_standby and not server.standby):
+            return None
+        workers, standby = server.workers[: layout.worker_count], server.standby
+        selected.append(replace(server, workers=workers, standby=standby if has_standby else None))
+    return selected
 
 
 def check_slot_addresses(consortium: Consortium, slot_count: int) -> None:

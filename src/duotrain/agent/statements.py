@@ -87,7 +87,8 @@ class Approval(_Statement, frozen=True, kw_only=True, tag="approval"):
     The run may use a slot below `slot_count`. A bank states its `consents`, and the seed and
     `warm_start` of a private run, so that its own approvals are the complete record of what it has
     disclosed. `repeat_count` is the number of related runs of which its operator knew, and
-    `max_private_runs` is the limit under which an automatic approval was made.
+    `max_private_runs` is the limit under which an automatic approval was made. `warm_start` is
+    empty without one, and None in an approval of release 0.3.0.
     """
 
     run_id: Id
@@ -96,7 +97,7 @@ class Approval(_Statement, frozen=True, kw_only=True, tag="approval"):
     slot_count: SlotCount = 1
     consents: tuple[Text, ...] = ()
     private_seed: int | None = None
-    warm_start: Digest | None = None
+    warm_start: Annotated[str, Meta(pattern=r"\A([0-9a-f]{64})?\Z")] | None = None
     repeat_count: Count = 0
     max_private_runs: Annotated[int, Meta(ge=0)] | None = None
 
@@ -112,13 +113,24 @@ class Cancellation(_Statement, frozen=True, kw_only=True, tag="cancellation"):
     reason: Text = ""
 
 
+class Layout(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """The workers of each server, and whether the orchestrator and the helper have a standby."""
+
+    worker_count: Annotated[int, Meta(ge=1)]
+    has_standbys: tuple[bool, bool]
+
+
 class Assignment(_Statement, frozen=True, kw_only=True, tag="assignment"):
-    """The orchestrator gives a slot to a run that has `revision` approved amendments."""
+    """The orchestrator gives a slot to a run that has `revision` approved amendments.
+
+    Every machine uses `layout` for that revision, whatever its consortium file has by then.
+    """
 
     run_id: Id
     revision: Count
     slot: Annotated[int, Meta(ge=0, lt=MAX_SLOT_COUNT)]
     sequence: Count
+    layout: Layout | None = None
 
 
 class Outcome(_Statement, frozen=True, kw_only=True, tag="outcome"):

@@ -18,6 +18,7 @@ from duotrain.agent.statements import (
     Approval,
     Cancellation,
     InvalidStatementError,
+    Outcome,
     Rejection,
     SignedStatement,
     Statement,
@@ -215,7 +216,7 @@ class StatementStore:
         """Return the endorsements to store, if `signed` is one and completes its verification.
 
         Those of both servers replace the author's signature, so neither alone can forge it. One
-        suffices for a departed party's stop of a run, because that server could cancel it too.
+        suffices for a departed party's stop or failure, because that server could end the run too.
         """
         servers = {name: member.certificates[name] for name in member.agent_addresses}
         names = (
@@ -231,7 +232,8 @@ class StatementStore:
             return []
         if statement.party in member.certificates:
             return []
-        if isinstance(statement, Cancellation | Rejection):
+        is_failure = isinstance(statement, Outcome) and statement.state == "failed"
+        if is_failure or isinstance(statement, Cancellation | Rejection):
             return [signed]
         (other_name,) = servers.keys() - {name}
         if fields := self._endorsements[other_name].pop(statement_id, None):

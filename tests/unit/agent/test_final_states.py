@@ -10,6 +10,7 @@ from hypothesis import strategies as st
 from duotrain import api
 from duotrain.agent import submitter
 from duotrain.agent.approver import Approver
+from duotrain.agent.assessment import Assessment
 from duotrain.agent.control import DecisionRequest
 from duotrain.agent.run_files import RunnerResult, get_run_files, write_json_file
 from duotrain.agent.run_list import RUN_LIST_FILE_NAME, RunList
@@ -96,6 +97,7 @@ def write_model_result(files, run_id, step):
     )
     result = {"steps": step, "model_digest": f"digest of step {step}"}
     (directory / "result.json").write_text(json.dumps(result))
+    (directory / "model.safetensors").touch()
 
 
 def list_runs(files, store):
@@ -135,6 +137,26 @@ def test_earlier_export_is_not_shown_as_the_model(files, store):
     (info,) = list_runs(files, store)
     assert (info.state, info.model_digest) == ("finished", None)
     assert "lacks the result" in info.reason
+
+
+def test_result_without_its_model_file_is_not_shown(files, store):
+    run_id = start_run(files, store)
+    publish_outcomes(files, store, run_id, PARTIES)
+    write_model_result(files, run_id, 20)
+    (get_run_files(files.directory, run_id).path / "silo" / "model.safetensors").unlink()
+    assert "lacks the result" in list_runs(files, store)[0].reason
+
+
+def test_fetch_starts_the_silo_of_a_bank_that_has_a_result(files, store):
+    run_id = start_run(files, store)
+    publish_outcomes(files, store, run_id, PARTIES)
+    write_model_result(files, run_id, 20)
+    amend_run(files, store, run_id)
+    agent, started_ids = Agent(files.load_settings(ALPHA), store), []
+    agent._approver._assessments[run_id] = Assessment(), 0.0
+    agent.executor._start_runner = lambda run, *_: started_ids.append(run.id)
+    agent.executor.reconcile_runners()
+    assert started_ids == [run_id]
 
 
 def test_model_from_before_a_rewind_is_not_shown(files, store):
@@ -220,7 +242,10 @@ def test_waiting_for_a_failed_run_is_an_error(files, store):
 
 
 def test_waiting_for_an_unknown_run_is_an_error(files, monkeypatch):
-    monkeypatch.setattr("duotrain.agent.client.ARRIVAL_TIMEOUT_SECONDS", 0)
+    monkeypatch.setattr("duotrain.agent.client.UNKNOWN_RUN_TIMEOUT_SECONDS", 0)
     write_json_file(files.directory / RUN_LIST_FILE_NAME, RunList([], []))
+    with pytest.raises(DuotrainError, match="has not ended"):  # The agent is not running.
+        api.wait_for_runs(RUN_ID, files.directory, timeout_seconds=0.3)
+    monkeypatch.setattr("duotrain.agent.client.is_agent_running", lambda _: True)
     with pytest.raises(ConfigError, match="has no run"):
         api.wait_for_runs(RUN_ID, files.directory, timeout_seconds=60)

@@ -17,8 +17,10 @@ from duotrain.agent.launch_plan import (
 )
 from duotrain.agent.local import create_local_agents
 from duotrain.agent.run_files import get_run_files, write_json_file
-from duotrain.agent.statements import Assignment, Outcome
+from duotrain.agent.slots import get_layout
+from duotrain.agent.statements import Assignment, Layout, Outcome
 from duotrain.config.consortium import load_consortium
+from duotrain.errors import ConfigError
 from duotrain.launcher.run_directory import RunDirectory
 from duotrain.net.identities.identity import rotate_certificate
 from support.agent_harness import ALPHA, BETA, GAMMA
@@ -87,6 +89,28 @@ def test_run_keeps_its_layout_until_an_amendment(files, store):
         launch = plan_launch(files.load_settings("north"), run)
         assert [node.name for node in launch.nodes] == expected_names
         run.revision += 1
+
+
+def test_machine_without_the_runs_file_uses_the_assigned_layout(files, store):
+    run = approve_run(files, store)
+    run.assignment = replace(run.assignment, layout=Layout(1, (True, False)))
+    with pytest.raises(ConfigError, match="install the orchestrator's file"):
+        plan_launch(files.load_settings(ALPHA), run)
+    files.write_consortium([ALPHA, BETA], has_standby=True)
+    for layout in Layout(1, (True, False)), Layout(1, (False, False)):
+        run.assignment = replace(run.assignment, layout=layout)
+        assert get_layout(write_run_consortium(files.load_settings(ALPHA), run, run, 0)) == layout
+
+
+def test_run_resumes_after_one_of_its_banks_has_left_the_file(files, store):
+    files.write_consortium([ALPHA, BETA, GAMMA])
+    run = approve_run(files, store, names=(*PARTIES, GAMMA))
+    plan_launch(alpha := files.load_settings(ALPHA), run)
+    write_run_inputs(alpha, run, "", Assessment())
+    files.write_consortium([ALPHA, BETA])
+    executor, started_ids = create_executor(files, store, Assessment())
+    executor.reconcile_runners()
+    assert started_ids == [run.id]
 
 
 def test_finished_bank_signs_no_further_outcome(files, store):

@@ -7,7 +7,13 @@ from duotrain.agent.assessment import WarmStart
 from duotrain.agent.statements import Amendment, Approval
 from duotrain.agent.sweep import expand_sweep
 from support.agent_harness import ALPHA
-from support.agent_statements import approve_runs, publish_statement, submit_private_run
+from support.agent_statements import (
+    approve_runs,
+    publish_approvals,
+    publish_statement,
+    submit_private_run,
+    submit_run,
+)
 from support.cluster_harness import write_job
 
 FIRST_MODEL, SECOND_MODEL = (WarmStart(digit * 64, "", "") for digit in "12")
@@ -55,6 +61,15 @@ def test_amendment_accepts_a_withheld_warm_start(files, store):
     assert "same model" in approver.find_disclosure_conflict(store.index.find_run(run_id))
     approve_runs(approver, publish_statement(files, store, Amendment(party=ALPHA, run_id=run_id)))
     assert approver.find_disclosure_conflict(store.index.find_run(run_id)) == ""
+
+
+def test_warm_start_that_an_earlier_release_approved_is_related(files, store):
+    approver, job = Approver(files.load_settings(ALPHA), store), "model.warm_start = '{}'"
+    for seed in 1, 2:
+        run_id = submit_run(files, store, job=job.format(FIRST_MODEL.digest), dataset="january")
+        publish_approvals(files, store, run_id, run_id, [ALPHA], private_seed=seed)
+    assert not any(map(approver.find_disclosure_conflict, store.index.list_runs()))
+    assert "same model" in decide_run(files, store, approver, 3, "february", FIRST_MODEL)[1]
 
 
 def test_lowered_limit_keeps_an_earlier_approval(files, store):

@@ -63,6 +63,14 @@ def test_departed_banks_statements_reach_an_empty_disk(files, server_stores):
         assert [run.state for run in each.index.list_runs()] == ["cancelled", "finished"]
 
 
+@pytest.mark.parametrize(("state", "is_stored"), [("failed", True), ("finished", False)])
+def test_one_endorsement_suffices_for_a_departed_banks_failure(files, store, state, is_stored):
+    outcome = Outcome(party=GAMMA, run_id="a" * 40, revision=0, state=state)
+    signed = sign_statement(files.load_settings("north").credential, outcome, ENDORSEMENT_PURPOSE)
+    store.add_replicated_statements(files.load_settings(ALPHA), [signed])
+    assert bool(store.log.keys) == is_stored
+
+
 def test_servers_cannot_endorse_a_members_statement(files, store):
     ids = {"run_id": "a" * 40, "proposal_id": "a" * 40}
     batch = [
