@@ -36,6 +36,7 @@ from duotrain.data.statistics import (
 from duotrain.data.weight_totals import FRACTION_BITS, WeightTotals
 from duotrain.errors import ConfigError
 from duotrain.mpc.engine import Engine, T
+from duotrain.nn.pytorch.inspection import describe_module, list_module_sources
 from duotrain.ring.types import Words
 from duotrain.training.class_minimums import (
     ClassComparison,
@@ -158,8 +159,11 @@ def _trains_inputs(job: Job) -> bool:
     """Return whether the first layer with weights trains, so that it can learn a new column."""
     layers = (spec for _, spec, _ in job.iterate_silo_layers())
     has_weights = any(not isinstance(spec, DropoutSpec | GeluSpec | ReluSpec) for spec in layers)
+    if not job.get_rules().keeps_frozen_columns_untrained:
+        return True
+    descriptions = map(describe_module, list_module_sources(job))
     is_frozen = job.model.freeze_silo and has_weights
-    return not (is_frozen and job.get_rules().keeps_frozen_columns_untrained)
+    return not is_frozen and all(each.has_input_gradient for each in descriptions)
 
 
 def check_unchanged_keys(job: Job, released: Words, earlier: Statistics) -> None:

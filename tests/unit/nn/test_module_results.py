@@ -2,11 +2,12 @@
 
 import numpy as np
 import onnxruntime
+import pyarrow as pa
 import pytest
 
 from duotrain import api
 from duotrain.model_file import read_model
-from support.cluster_harness import create_workspace
+from support.cluster_harness import create_table, create_workspace
 
 SOURCE = """
 import torch
@@ -78,3 +79,16 @@ def test_row_for_which_a_module_gives_nan_is_invalid_in_onnx(tmp_path, source_pa
     rows = np.array([[1.0, 0, 0, 0], [1.0, -30, 0, 0]])
     session = onnxruntime.InferenceSession(tmp_path / "model.onnx")
     assert session.run(["is_valid"], {"numeric": rows})[0].tolist() == [True, False]
+
+
+def test_column_before_a_detached_input_stays_untrained(tmp_path, source_path):
+    module = {"type": "torch", "factory": "frozen_encoder:FrozenEncoder", "out_features": 8}
+    job = {"data": {"categorical": {"code": {"buckets": 50, "embedding_dim": 2}}}}
+    for name, code, warm_start in ("first", None, None), ("second", "b", "../first/run"):
+        model = {"warm_start": f"{warm_start}/model.safetensors"} if warm_start else {}
+        table = create_table(600).append_column("code", pa.array([code] * 600, pa.string()))
+        changes = {"model": model | {"silo": [module]}}
+        workspace = create_workspace(tmp_path / name, job=job | changes, table=table)
+        train_tensors(workspace, steps=2)
+    statistics = read_model(workspace.run_directory / "model.safetensors").statistics
+    assert statistics.untrained_columns == ("code",)
