@@ -18,8 +18,11 @@ from duotrain.config.run_rules import RunRules
 from duotrain.data.preparation import object_store, s3_download
 from duotrain.data.preparation import s3_client as client_module
 from duotrain.data.preparation.object_store import StoredRun, fetch_tables
+from duotrain.data.preparation.score_column import load_score_column
+from duotrain.data.preparation.table import open_table, scan_table
 from duotrain.data.readers.date_formats import read_date_formats
 from duotrain.data.sources.files import get_file_signature
+from duotrain.data.statistics import compute_statistics
 from duotrain.errors import DataError
 from duotrain.launcher.ports import reserve_addresses
 from support.certificate_authority import create_key, encode_chain, encode_key
@@ -346,3 +349,28 @@ def test_server_without_etags_is_read(s3_client, bucket, tmp_path, monkeypatch):
     put_object(s3_client, f"{bucket}/rows/a.parquet", PART)
     assert read_files(fetch_table(f"{bucket}/rows", tmp_path)) == {"a.parquet": PART}
     assert fetch_table(f"{bucket}/rows/a.parquet", tmp_path).read_bytes() == PART
+
+
+def test_damaged_copy_gives_no_incumbent_scores(s3_client, bucket, tmp_path):
+    put_object(s3_client, location := f"{bucket}/rows.csv", b"x,score,y\n1,0.9,1\n")
+    path = fetch_table(location, tmp_path)
+    arguments = create_job(), "score", path
+    column = load_score_column(*arguments, get_file_signature(path), tmp_path / "a", False)
+    assert column.values.tolist() == [0.9]
+    path.write_bytes(path.read_bytes().replace(b"0.9", b"0.1"))
+    with pytest.raises(DataError, match="the copy is damaged"):
+        load_score_column(*arguments, get_file_signature(path), tmp_path / "b", False)
+
+
+@pytest.mark.xfail(reason="a cache directory keeps the files of one table path", strict=True)
+def test_runs_on_two_versions_of_a_table_keep_their_scans(s3_client, bucket, tmp_path):
+    job, location, cache_directory = create_job(), f"{bucket}/rows.csv", tmp_path / "cache"
+    for index in range(2):
+        (state_directory := tmp_path / str(index)).mkdir()
+        put_object(s3_client, location, f"x,y\n{index},1\n5,0\n".encode())
+        path = fetch_table(location, cache_directory, StoredRun(state_directory, None))
+        statistics = compute_statistics(
+            job, scan_table(job, path, cache_directory, isolate=False).moments
+        )
+        open_table(job, path, statistics, cache_directory, isolate=False)
+    assert len(list(cache_directory.glob("*.scan"))) == 2

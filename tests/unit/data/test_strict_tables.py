@@ -449,6 +449,18 @@ def test_id_keeps_its_quotes_and_nanoseconds(tmp_path, monkeypatch):
         assert read_ids(path).combine_chunks() == times
 
 
+def test_int96_id_has_one_unit_in_all_parts(tmp_path):
+    times = pa.array([1000, 1001], pa.timestamp("ns"))
+    (tmp_path / "bank").mkdir()
+    for index in range(2):
+        table, path = (
+            TABLE[:2].append_column("c", times)[index:][:1],
+            tmp_path / f"bank/{index}.parquet",
+        )
+        pq.write_table(table, path, use_deprecated_int96_timestamps=True)
+    assert read_ids(tmp_path / "bank").combine_chunks() == times
+
+
 def test_scoring_refuses_an_empty_row_with_too_few_cells(tmp_path):
     (path := tmp_path / "bank.csv").write_text("x,c,y\n1,2,0\n,\n \n4,5,1\n")
     assert scan_table(path).scan_files().row_count == 2

@@ -10,8 +10,14 @@ import os
 import shutil
 from pathlib import Path
 
+from blake3 import blake3
+
+from duotrain.data.sources.files import CHECKSUM_FILE_NAME, list_table_files
+from duotrain.errors import DataError
 from duotrain.storage.atomic_file import PRIVATE_DIRECTORY_MODE, create_directory
 from duotrain.storage.output_file import replace_file
+
+_READ_BYTES = 2**22
 
 
 class CopyStore:
@@ -66,6 +72,24 @@ class CopyStore:
 
     def _get_relative_path(self, state_directory: Path) -> str:
         return os.path.relpath(state_directory.resolve(), self.directory.resolve())
+
+
+def check_copy(table_path: Path) -> None:
+    """Raise DataError if the table is in a copy, and one of its files differs from the download."""
+    for parent in table_path.parents:
+        with contextlib.suppress(OSError):  # A table on a disk has no checksums.
+            checksums = (parent / CHECKSUM_FILE_NAME).read_bytes()
+            for path in list_table_files(table_path):
+                if compute_file_checksum(path).encode() not in checksums:
+                    raise DataError(f"{path}: the copy is damaged; remove {parent} and restart")
+
+
+def compute_file_checksum(path: Path) -> str:
+    hasher = blake3()
+    with path.open("rb") as file:
+        while chunk := file.read(_READ_BYTES):
+            hasher.update(chunk)
+    return hasher.hexdigest()
 
 
 def remove_directory(directory: Path) -> None:

@@ -12,12 +12,11 @@ from duotrain.data.preparation.cache import lock_cache_file, report_write_errors
 from duotrain.data.preparation.child_process import serve_request
 from duotrain.data.preparation.object_store import DownloadRequest
 from duotrain.data.preparation.s3_client import THREAD_COUNT, Listing, RemoteTable
-from duotrain.data.preparation.s3_copies import CopyStore, remove_directory
+from duotrain.data.preparation.s3_copies import CopyStore, compute_file_checksum, remove_directory
 from duotrain.data.sources.files import CHECKSUM_FILE_NAME, OPTIONS_SUFFIX
 from duotrain.storage.atomic_file import PRIVATE_DIRECTORY_MODE, sync_path
 
 _ATTEMPT_COUNT = 3
-_READ_BYTES = 2**22
 
 
 def download_table(request: DownloadRequest) -> str:
@@ -47,17 +46,11 @@ def download_table(request: DownloadRequest) -> str:
 
 
 def _has_copy(directory: Path, listing: Listing) -> bool:
-    def hash_file(location: str) -> str:
-        hasher = blake3()
-        with (directory / location).open("rb") as file:
-            while chunk := file.read(_READ_BYTES):
-                hasher.update(chunk)
-        return hasher.hexdigest()
-
+    paths = [directory / item.location for item in listing.objects]
     try:
         expected = (directory / CHECKSUM_FILE_NAME).read_bytes()
         with ThreadPoolExecutor(THREAD_COUNT) as executor:
-            checksums = list(executor.map(hash_file, (item.location for item in listing.objects)))
+            checksums = list(executor.map(compute_file_checksum, paths))
     except OSError:
         return False
     names = *listing.directories, *listing.markers

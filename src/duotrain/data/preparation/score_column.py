@@ -20,6 +20,7 @@ from duotrain.data.preparation.cache import (
     replace_cache_file,
 )
 from duotrain.data.preparation.child_process import run_in_child, serve_request
+from duotrain.data.preparation.s3_copies import check_copy
 from duotrain.data.sources.files import TableSignature
 from duotrain.errors import StorageError
 from duotrain.ring.types import Floats
@@ -84,6 +85,7 @@ def _map_column(cache_path: Path, key: bytes) -> ScoreColumn | None:
 def _write_column(request: _ColumnRequest) -> None:
     from duotrain.data.readers.reader import TEXT_THREAD_COUNT, TableReader
 
+    check_copy(Path(request.data_path))
     reader, hasher = TableReader(request.job, Path(request.data_path), TEXT_THREAD_COUNT), blake3()
     with replace_cache_file(Path(request.cache_path)) as file:
         for cells in reader.read_cells(request.file_signature):

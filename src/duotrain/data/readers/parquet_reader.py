@@ -1,6 +1,7 @@
 """Streams the declared columns of a Parquet file, or of a directory of part files."""
 
 from collections.abc import Collection, Iterator, Sequence
+from functools import cache, partial
 from pathlib import Path
 from urllib.parse import unquote
 
@@ -52,6 +53,7 @@ def read_parquet_cells(
     part_paths = list_table_files(path)
     if signature is not None and len(signature) != len(part_paths):
         raise create_change_error(path)
+    has_nanoseconds = cache(partial(_has_nanoseconds, part_paths, signature, batch_row_count))
     for part_index, part_path in enumerate(part_paths):
         partition = _parse_partition(part_path.relative_to(path))
         try:
@@ -66,13 +68,13 @@ def read_parquet_cells(
                 found_names = [header[index] for index in indexes]
                 found_numbers = {found_names[names.index(name)] for name in number_names}
                 stored_types = StoredTypes(part_path, file, found_numbers, rules)
-                int96_names = {each.path for each in file.schema if each.physical_type == "INT96"}
+                int96_names = _list_int96_names(file)
                 exact_times = {
-                    index: times
+                    index: _iterate_times(source, name, batch_row_count, "ns")
                     for index, name in enumerate(found_names)
                     if name in int96_names
                     if rules.reads_cells_strictly or (has_exact_extras and index >= len(names))
-                    if (times := _iterate_exact_times(source, name, batch_row_count))
+                    if has_nanoseconds(name)
                 }
                 for columns in _read_columns(
                     part_path, file, partition, found_names, batch_row_count, stored_types, rules
@@ -97,27 +99,43 @@ def _open_parquet_file(source: pa.NativeFile, int96_unit: str) -> pq.ParquetFile
     )
 
 
-def _iterate_exact_times(
-    source: pa.NativeFile, name: str, batch_row_count: int
-) -> Iterator[pa.Array] | None:
-    """Return an INT96 column's batches in nanoseconds, if microseconds would lose digits.
+def _iterate_times(
+    source: pa.NativeFile, name: str, batch_row_count: int, unit: str
+) -> Iterator[pa.Array]:
+    batches = _open_parquet_file(source, unit).iter_batches(batch_row_count, columns=[name])
+    return (batch.column(0) for batch in batches)
+
+
+def _list_int96_names(file: pq.ParquetFile) -> set[str]:
+    return {each.path for each in file.schema if each.physical_type == "INT96"}
+
+
+def _has_nanoseconds(
+    part_paths: Sequence[Path], signature: TableSignature | None, batch_row_count: int, name: str
+) -> bool:
+    """Return whether microseconds would lose digits of an INT96 column in any part.
 
     In nanoseconds, Spark's timestamps overflow after the year 2262.
     """
-
-    def iterate_times(unit: str) -> Iterator[pa.Array]:
-        batches = _open_parquet_file(source, unit).iter_batches(batch_row_count, columns=[name])
-        return (batch.column(0) for batch in batches)
-
     has_overflow = has_nanoseconds = False
-    for arrays in zip(iterate_times("ns"), iterate_times("us"), strict=True):
-        exact, coarse = (array.cast(pa.int64()).fill_null(0).to_numpy() for array in arrays)
-        is_valid = exact // 1000 == coarse
-        has_overflow |= not is_valid.all()
-        has_nanoseconds |= bool((exact[is_valid] % 1000).any())
+    for part_index, part_path in enumerate(part_paths):
+        try:
+            with open_data_file(part_path, signature, part_index) as source:
+                if name not in _list_int96_names(_open_parquet_file(source, "us")):
+                    continue
+                pair = (
+                    _iterate_times(source, name, batch_row_count, unit) for unit in ("ns", "us")
+                )
+                for arrays in zip(*pair, strict=True):
+                    exact, coarse = (a.cast(pa.int64()).fill_null(0).to_numpy() for a in arrays)
+                    is_valid = exact // 1000 == coarse
+                    has_overflow |= not is_valid.all()
+                    has_nanoseconds |= bool((exact[is_valid] % 1000).any())
+        except (OSError, pa.ArrowException) as error:
+            raise create_read_error(part_path, error) from error
     if has_overflow and has_nanoseconds:
         raise pa.ArrowInvalid(f"column {name!r} has nanoseconds and years beyond 1678 to 2262")
-    return iterate_times("ns") if has_nanoseconds else None
+    return has_nanoseconds
 
 
 def _parse_partition(relative_path: Path) -> dict[str, pa.Scalar]:
