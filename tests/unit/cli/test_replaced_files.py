@@ -34,14 +34,18 @@ def test_rotation_keeps_the_access_of_the_nodes_group(invoke):
     for path in Path("alpha/identity.json"), Path("alpha/key-1.pem"):
         os.chown(path, 0, 4321)
         path.chmod(0o640)
+    assert invoke("keygen", "alpha", "--rotate").exit_status == 0
+    status = Path("alpha/key-2.pem").stat()
+    assert (status.st_uid, status.st_gid, stat.S_IMODE(status.st_mode)) == (0, 4321, 0o640)
+    # The node's user owns a key that it creates, and would refuse it with mode 0640.
     rotation = (
         "from pathlib import Path; from duotrain.net.identities import identity;"
         "import os; os.getgroups = lambda: [4321]; os.geteuid = lambda: 4321;"
         "identity.rotate_certificate(Path('alpha'))"
     )
     subprocess.run([sys.executable, "-c", rotation], check=True)
-    status = Path("alpha/key-2.pem").stat()
-    assert (status.st_gid, stat.S_IMODE(status.st_mode)) == (4321, 0o640)
+    status = Path("alpha/key-3.pem").stat()
+    assert (status.st_gid, stat.S_IMODE(status.st_mode)) == (4321, 0o440)
 
 
 def test_short_write_leaves_no_partial_event(tmp_path):
