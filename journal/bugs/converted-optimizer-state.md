@@ -23,6 +23,6 @@ the largest errors showed three causes:
 | Refuse every lower bound | It also refuses SGD and clipped jobs after `freeze_silo`, and any lower `weight_decay`, which move the bound by a rounding term or a worst case |
 | **Chosen:** refuse a clipped job whose bound is below the earlier job's largest gradient, and a finer unit for Adam | Adam's shrinking of the velocity is deleted |
 
-Without clipping, SGD and ADOPT still clamp to a lower bound. It was 16,056 or more in these jobs, and a gradient above it fails the new job's range checks.
+Without clipping, SGD and ADOPT still clamped to a lower bound, until that was [refused too](continued-run-clamps-momentum.md).
 
 Test: `test_state_that_a_conversion_would_change_is_refused`.

@@ -9,7 +9,6 @@
 | The bounds can exclude the true metric | The margin ignores a row's norm, and only that row's bank counts it. A fix must sum the count across banks, which changes the summary's format | `test_bounds_enclose_the_metrics_of_rows_with_a_huge_input` |
 | A constant metric never stops a run | Equal bounds that are wider than `min_delta` always allow an improvement. A fix needs the best upper bound in the checkpointed state | `test_constant_metric_with_wide_bounds_stops_the_run` |
 | `release_best` and early stopping can select different steps | One compares estimates, and the other lower bounds. Either change alters which model a job releases | `test_release_best_selects_the_best_step_of_early_stopping` |
-| A continued run clamps its momentum | Without clipping, a lower gradient bound is accepted. From `pos_weight` 1,000 to 1, with inputs up to 500, 98% of a weight's momentum was lost. [Refusing every lower bound](converted-optimizer-state.md) refuses ordinary jobs, so a fix needs a range check on shares | `test_large_momentum_is_kept_or_refused_under_a_lower_class_weight` |
 | Banks can run different code for one module | The fingerprint's inputs end at 32. A hash of the captured graph would differ between PyTorch versions | `test_fingerprint_differs_for_code_that_differs_only_on_large_inputs` |
 | Models of 0.1.0 and 0.2.0 keep wrong results | They must keep their scores, and their files lack the facts to correct them, such as the untrained columns | `test_untrained_columns_of_release_0_1_0_are_found_before_a_layer_norm` |
 | `audit` exits with 0 for missing parties or unsigned files | It is documented to take whichever files are at hand. `--require-verification` is strict | `test_audit_fails_for_incomplete_or_unsigned_evidence` |

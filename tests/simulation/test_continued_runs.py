@@ -52,8 +52,9 @@ def create_continued_job(directory, scenario):
     scaled_job = replace(job, precision=replace(job.precision, gradient_scale=8))
     optimizer, scaled_optimizer = (SplitModel(x).server.optimizer for x in (job, scaled_job))
     if not (optimizer.scales.is_wide or scaled_optimizer.scales.is_wide):
-        if optimizer.find_rescaling_refusal(scaled_job, scaled_optimizer.scales):
-            job = scaled_job  # Adam's state converts only to a coarser unit.
+        arguments = scaled_job, scaled_optimizer.scales
+        if optimizer.find_rescaling_refusal(*arguments) or optimizer.count_missing_bits(*arguments):
+            job = scaled_job  # The state converts only to a coarser unit.
         else:
             earlier_job = scaled_job
     earlier_job = replace(earlier_job, training=replace(job.training, steps=STEP_OFFSET))

@@ -90,6 +90,8 @@ class SiloState:
             if job.training.is_continuation:
                 continuation = read_continuation(model, earlier_model, server_weights)
                 self.warm_start_digest += continuation.digest.encode()
+                if is_fixed_point:
+                    self.model_refusal = self.model_refusal or continuation.refusal
         else:
             silo_weights = model.silo.create_initial_weights()
             server_weights = model.server.layout.create_initial_weights(job.seed)

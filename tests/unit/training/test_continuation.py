@@ -1,8 +1,8 @@
 """Continued runs, added categories, best weights and evaluations, in central training."""
 
-import contextlib
 import itertools
 import json
+import re
 from dataclasses import replace
 
 import numpy as np
@@ -17,6 +17,7 @@ from duotrain.config.job_file import get_job_hash, load_job
 from duotrain.config.run_rules import RunRules
 from duotrain.errors import ConfigError
 from duotrain.model_file import read_model
+from duotrain.nn.optimizers.server import ServerOptimizer
 from duotrain.protocol.release_policy import check_gradient_sharing, describe_shortfall
 from duotrain.reference.fixed_point import run_reference
 from duotrain.training.model import SplitModel
@@ -74,12 +75,17 @@ def test_continued_run_has_the_digest_of_the_uninterrupted_run(tmp_path, name):
     ("name", "scales"),
     [("private", (1, 8)), *itertools.product(["sgd", "adopt"], [(1, 8), (8, 1)])],
 )
-def test_state_is_converted_to_other_scales(tmp_path, name, scales):
+def test_state_is_converted_to_other_scales(tmp_path, monkeypatch, name, scales):
     old_job, new_job = (
         merge_jobs(JOBS[name], {"precision": {"gradient_scale": x}}) for x in scales
     )
     first = stop_centrally(tmp_path, old_job)
     second = create_next_workspace(first, new_job, first.run_directory)
+    if scales[1] < scales[0]:
+        with pytest.raises(ConfigError, match=r"larger gradients.*precision\.gradient_scale = "):
+            train_centrally(second)
+        # A run that an earlier release has begun with these jobs still converts its state.
+        monkeypatch.setattr(ServerOptimizer, "count_missing_bits", lambda *arguments: 0)
     train_centrally(second)
     stopped_weights = read_weights(first)
     train_centrally(first)
@@ -311,7 +317,6 @@ def test_replay_of_a_stored_run_lets_the_added_validation_compete(tmp_path):
     assert run_reference(stored_job, *paths, 6, last_kinds=kinds)["best_step"] == 6
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the conversion clamps the velocity")
 def test_large_momentum_is_kept_or_refused_under_a_lower_class_weight(tmp_path):
     """The first run's gradient is over 100,000, and the second run's own is below 1."""
 
@@ -327,7 +332,7 @@ def test_large_momentum_is_kept_or_refused_under_a_lower_class_weight(tmp_path):
         "model": {"silo": [], "server": [{"type": "linear", "out_features": 1}]},
         "training": {"steps": 2, "optimizer": {"type": "sgd", "lr": 1e-7, "momentum": 0.5}},
     }
-    job = merge_jobs(job, set_class_weight(1000, 1024))
+    job = merge_jobs(job, set_class_weight(1000, 256))
     first = create_workspace(tmp_path, (600,), job, create_rows(500))
     train_centrally(first, steps=0)
     initial_weights = read_weights(first)
@@ -335,7 +340,10 @@ def test_large_momentum_is_kept_or_refused_under_a_lower_class_weight(tmp_path):
     weights = read_weights(first)
     write_silos(first.data_directory, create_rows(1), (600,))
     second = create_next_workspace(first, job, first.run_directory, set_class_weight(1, 1), 1)
-    with contextlib.suppress(ConfigError):
+    with pytest.raises(ConfigError, match=r"set precision\.gradient_scale = \d+,") as refusal:
         train_centrally(second)
-        expected = weights + 0.5 * (weights - initial_weights)
-        np.testing.assert_allclose(read_weights(second), expected, atol=1e-5)
+    scale = int(re.search(r"gradient_scale = (\d+)", str(refusal.value))[1])
+    second = create_next_workspace(first, job, first.run_directory, set_class_weight(1, scale), 1)
+    train_centrally(second)
+    expected = weights + 0.5 * (weights - initial_weights)
+    np.testing.assert_allclose(read_weights(second), expected, atol=1e-5)

@@ -1,7 +1,8 @@
 """Converts optimizer slots between two jobs' units, on any engine (journal/continued-runs.md).
 
 A positive `shift` means that the new unit is 2**shift times the earlier one. Otherwise the earlier
-job may have allowed larger gradients, so values are clamped to the new job's bounds.
+job may have allowed larger gradients, so values are clamped to the new job's bounds. A new run
+is refused if that can change them by more than GRADIENT_BOUND_TOLERANCE.
 """
 
 from duotrain.mpc.engine import VIEW_SHIFT, Engine, Rounding, T

@@ -39,6 +39,8 @@ from duotrain.ring.types import Floats, Words
 WEIGHT_ROW_COUNT = 2
 """The first rows of the state are the master weights."""
 MIN_RESIDUAL_BITS = 8
+GRADIENT_BOUND_TOLERANCE = 1e-3
+"""The relative decrease of gradient_bound that a continued run accepts, as for a lower decay."""
 RATE_BITS = 53
 """lr gets this many bits at the residual's scale if they fit. More would only cost comparisons."""
 
@@ -70,6 +72,14 @@ class StateScales(msgspec.Struct, frozen=True):
         is_equal = self.is_wide and math.isclose(self.gradient_bound, earlier.gradient_bound)
         is_covered = is_equal or self.gradient_bound >= earlier.gradient_bound
         return None if shift == 0 and is_covered else shift
+
+
+def _get_max_gradient(job: Job, scales: StateScales) -> float:
+    """Return a bound on the mean gradients that have entered the slots of `job`."""
+    if (max_norm := job.training.max_grad_norm) is None:
+        return scales.gradient_bound
+    decay = UpdateRule(job.training).gradient_decay
+    return min(scales.gradient_bound, max_norm + decay * job.get_weight_limit())
 
 
 @dataclass(frozen=True)
@@ -176,11 +186,7 @@ class ServerOptimizer:
         shift = scales.get_shift_from(earlier)
         if scales.is_wide != earlier.is_wide or (shift is not None and isinstance(rule, WideAdam)):
             return "the servers cannot convert the wide arithmetic that one of the two jobs needs"
-        max_gradient = earlier.gradient_bound
-        if (max_norm := earlier_job.training.max_grad_norm) is not None:
-            decay = UpdateRule(earlier_job.training).gradient_decay
-            max_gradient = min(max_gradient, max_norm + decay * earlier_job.get_weight_limit())
-        # Without clipping, only gradients that fail the job's range checks exceed its bound.
+        max_gradient = _get_max_gradient(earlier_job, earlier)
         if self._gradient.is_clipped and scales.gradient_bound < max_gradient:
             return (
                 "the optimizer state may hold larger gradients than this job's max_grad_norm and "
@@ -189,6 +195,11 @@ class ServerOptimizer:
         if shift is not None and shift < 0 and isinstance(rule, FixedAdam):
             return "the servers cannot convert Adam's state to this job's finer gradient scale"
         return None
+
+    def count_missing_bits(self, earlier_job: Job, earlier: StateScales) -> int:
+        """Return how often the gradient bound must double, so that no earlier slot is clamped."""
+        ratio = _get_max_gradient(earlier_job, earlier) / self.scales.gradient_bound
+        return max(0, get_bit_count(ratio / (1 + GRADIENT_BOUND_TOLERANCE)))
 
     async def rescale_state(self, engine: Engine[T], state: T, shift: int | None) -> T:
         """Convert the rule's slots from another job's scales; see rescaling.py."""

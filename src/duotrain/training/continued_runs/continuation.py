@@ -52,6 +52,8 @@ class Continuation(NamedTuple):
     server_state: Words
     origin: StateOrigin
     digest: str
+    refusal: str | None
+    """Why no run may start from this state. One that has begun still resumes."""
 
 
 def create_seal(
@@ -83,7 +85,7 @@ def read_continuation(model: SplitModel, earlier: Model, server_weights: Floats)
     """Raise ConfigError unless the job can continue from its file, whose model is `earlier`."""
     job, optimizer = model.job, model.server.optimizer
     header, state = _read_state(job, earlier)
-    scales, shift = optimizer.scales, None
+    scales, shift, refusal = optimizer.scales, None, None
     if server_weights.size and optimizer.slot_count > WEIGHT_ROW_COUNT:
         shift = scales.get_shift_from(header.scales)
         if cause := optimizer.find_rescaling_refusal(earlier.job, header.scales):
@@ -93,6 +95,11 @@ def read_continuation(model: SplitModel, earlier: Model, server_weights: Floats)
                 # Without clipping, the unit is proportional to gradient_scale.
                 remedy = f"set precision.gradient_scale = {job.get_gradient_scale() << -shift}"
             raise _create_refusal(cause, remedy)
+        if bit_count := optimizer.count_missing_bits(earlier.job, header.scales):
+            cause = "the optimizer state may hold larger gradients than this job's gradient scale"
+            scale = job.get_gradient_scale() << bit_count
+            remedy = f"set precision.gradient_scale = {scale}, or keep the earlier job's loss"
+            refusal = str(_create_refusal(f"{cause} allows", remedy))
     tensors = rename_tensors(job, earlier)
     silo_indexes, server_indexes = (
         list_source_indexes(earlier.job, job, tensors, part.layout)
@@ -111,7 +118,7 @@ def read_continuation(model: SplitModel, earlier: Model, server_weights: Floats)
         # Otherwise the stored words stay, because they have more bits than a float64.
         server_state[:WEIGHT_ROW_COUNT] = optimizer.create_state(server_weights)[:WEIGHT_ROW_COUNT]
     origin = StateOrigin(header.seal, compress_indexes(server_indexes), shift)
-    return Continuation(silo_slots, server_state, origin, state.compute_digest())
+    return Continuation(silo_slots, server_state, origin, state.compute_digest(), refusal)
 
 
 def find_roster_refusal(job: Job, seal: Seal, silo_names: Collection[str]) -> str | None:
