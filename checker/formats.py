@@ -36,7 +36,14 @@ CHECKED_FILE_TYPES = {
     "deferred-plans.v1": list[tuple[int, list[int], list[int], Digest]],
     "pending-nodes.v1": list[tuple[Name, int]],
     "owner.v1": dict[
-        Literal["party", "role", "replica_index", "consortium_path", "identity_path"],
+        Literal[
+            "party",
+            "role",
+            "replica_index",
+            "consortium_path",
+            "identity_path",
+            "synchronized_rewind_count",
+        ],
         Annotated[str, msgspec.Meta(max_length=1024)] | int,
     ],
 }

@@ -54,7 +54,7 @@ def audit_evidence(nodes: Sequence[NodeEvidence]) -> AuditResult:
     """Return the nodes' own findings, and those from comparing the nodes."""
     own_findings = [finding for node in nodes for finding in node.findings]
     nodes = _remove_repeated_evidence(nodes)
-    servers = [(node, node.chain) for node in nodes if node.chain is not None]
+    servers = _list_servers(nodes)
     silos = [node for node in nodes if node.silo_head is not None]
     compared_silos = [node for node in silos if not has_newer_head(node, servers)]
     result = AuditResult(
@@ -78,26 +78,43 @@ def audit_evidence(nodes: Sequence[NodeEvidence]) -> AuditResult:
     return result
 
 
+def list_compared_servers(nodes: Sequence[NodeEvidence]) -> list[_Server]:
+    """Return the chains with which `audit_evidence` compares the silo heads."""
+    return _list_servers(_remove_repeated_evidence(nodes))
+
+
+def _list_servers(nodes: Sequence[NodeEvidence]) -> list[_Server]:
+    return [(node, node.chain) for node in nodes if node.chain is not None]
+
+
 def _remove_repeated_evidence(nodes: Sequence[NodeEvidence]) -> list[NodeEvidence]:
     """Of a directory's earlier evidence, keep only what its later evidence has lost.
 
     A party may restore one directory from another, so the start of their fingerprint logs counts
-    once. `directory_id` is unique only within a party.
+    once. `directory_id` is unique only within a party. Evidence before version 4 names no party,
+    so it is compared within every party that has its `directory_id`.
     """
     remainders: dict[int, NodeEvidence] = {}
     later_by_party: dict[str, list[NodeEvidence]] = {}
     chains = [hashes for node in nodes if (hashes := _list_record_hashes(node))]
+    parties_by_directory: dict[str, set[str]] = {}
+    for node in nodes:
+        if node.party and node.directory_id:
+            parties_by_directory.setdefault(node.directory_id, set()).add(node.party)
     for node in sorted(nodes, key=lambda item: (item.directory is None, -item.collected_at)):
         remainder, repeated_count = node, 0
-        later_nodes = later_by_party.setdefault(node.party or node.directory_id, [])
-        for later in later_nodes:
+        parties = [node.party] if node.party else parties_by_directory.get(node.directory_id, ())
+        groups = [later_by_party.setdefault(x, []) for x in sorted(parties) or [node.directory_id]]
+        for later in (item for group in groups for item in group):
             repeated_count = max(repeated_count, _count_common_fingerprints(node, later))
             if later.directory_id == node.directory_id:
                 remainder = _subtract_evidence(remainder, later, chains)
         fingerprints = node.fingerprints[repeated_count:]
-        remainders[id(node)] = dataclasses.replace(remainder, fingerprints=fingerprints)
-        if node.directory_id:
-            later_nodes.append(node)
+        remainders[id(node)] = dataclasses.replace(
+            remainder, fingerprints=fingerprints, party=min(parties, default="")
+        )
+        for group in groups if node.directory_id else ():
+            group.append(node)
     return [remainders[id(node)] for node in nodes]
 
 

@@ -10,7 +10,12 @@ from typing import NamedTuple
 import msgspec
 
 from duotrain.audit.evidence import NO_RECORD_TEXT, Finding, NodeEvidence, reduce_to_head
-from duotrain.audit.log_audit import AuditResult, audit_evidence, has_newer_head
+from duotrain.audit.log_audit import (
+    AuditResult,
+    audit_evidence,
+    has_newer_head,
+    list_compared_servers,
+)
 from duotrain.audit.model_summary import (
     SHORT_HASH_LENGTH,
     ModelReader,
@@ -106,10 +111,12 @@ def audit_run(
     nodes = [authenticate_node(x, load_statement(x, models), consortium) for x in evidence]
     chains = [{x.record_hash.hex() for x in node.chain.entries} for node in evidence if node.chain]
     rewound_nodes = _find_rewound_nodes(nodes, consortium.run if consortium else RunTable())
-    holders = _find_model_holders(_list_current_nodes(nodes, rewound_nodes, chains), chains)
+    reduced_evidence = [_reduce_replaced_coordinator(node, nodes) for node in nodes]
+    current_nodes = _list_current_nodes(nodes, reduced_evidence, rewound_nodes, chains)
+    holders = _find_model_holders(current_nodes, chains)
     bank_names = _list_bank_names(nodes, consortium)
     verification = check_verification(nodes, bank_names, consortium, chains)
-    result = audit_evidence([_reduce_replaced_coordinator(node, nodes) for node in nodes])
+    result = audit_evidence(reduced_evidence)
     audit = RunAudit(**msgspec.structs.asdict(result))
     audit.parties = _list_parties(nodes, bank_names, consortium, verification.states)
     run_names = [name for node in nodes for name in _list_run_names(node)]
@@ -169,13 +176,20 @@ def _reduce_replaced_coordinator(node: AuditedNode, nodes: Sequence[AuditedNode]
 
 
 def _find_consortium(evidence: Sequence[NodeEvidence]) -> Consortium | None:
-    """Ignore another run's file, and raise ConfigError if signatures cannot be checked then."""
+    """Ignore another run's file, and raise ConfigError if signatures cannot be checked then.
+
+    A directory without a job_hash, such as a worker's, takes its run.id from the other evidence.
+    """
     error = None
+    run_ids = [node.run_id for node in evidence if node.job_hash] or [
+        node.statement.get("run_id") for node in evidence if node.statement.get("job_hash")
+    ]
     for node in evidence:
         if node.directory and (path := find_party_files(node.directory).consortium_path):
             with contextlib.suppress(ConfigError):
                 consortium = load_consortium(path)
-                if not node.job_hash or consortium.run.id == node.run_id:
+                expected_ids = [node.run_id] if node.job_hash else run_ids
+                if not expected_ids or consortium.run.id in expected_ids:
                     return consortium
                 error = ConfigError(
                     f"{path} has another run.id than the run in {node.directory}; pass that "
@@ -266,7 +280,8 @@ def _get_head(node: AuditedNode) -> tuple[str, int] | None:
     """Return the hash of the node's newest record, and the rewinds under which it has that."""
     if (chain := node.evidence.chain) and chain.confirmed_count:
         entry = chain.entries[chain.confirmed_count - 1]
-        return entry.record_hash.hex(), decode_record(entry.encoded).rewind_count
+        rewind_count = max(decode_record(entry.encoded).rewind_count, node.statement.rewind_count)
+        return entry.record_hash.hex(), rewind_count
     head = node.evidence.silo_head
     return (head.record_hash.hex(), node.statement.rewind_count) if head else None
 
@@ -290,10 +305,13 @@ def _find_rewound_nodes(nodes: Sequence[AuditedNode], run: RunTable) -> list[Aud
 
 
 def _list_current_nodes(
-    nodes: Sequence[AuditedNode], rewound_nodes: Sequence[AuditedNode], chains: Sequence[set[str]]
+    nodes: Sequence[AuditedNode],
+    reduced_evidence: Sequence[NodeEvidence],
+    rewound_nodes: Sequence[AuditedNode],
+    chains: Sequence[set[str]],
 ) -> list[AuditedNode]:
     """Omit each node whose head is rewound, or is missing from chains that should have it."""
-    servers = [(node.evidence, chain) for node in nodes if (chain := node.evidence.chain)]
+    servers = list_compared_servers(reduced_evidence)
     rewound_ids = set(map(id, rewound_nodes))
     return [
         node

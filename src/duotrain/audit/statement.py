@@ -14,7 +14,7 @@ from duotrain.config.consortium import load_consortium
 from duotrain.errors import ConfigError
 from duotrain.launcher.run_directory import RunDirectory
 from duotrain.runtime.state_owner import read_state_owner
-from duotrain.verification.result import SignedResult, read_signed_result
+from duotrain.verification.result import SignedResult, read_blocked_result, read_signed_result
 
 
 class ConsortiumSummary(msgspec.Struct, frozen=True):
@@ -35,7 +35,9 @@ class Statement(msgspec.Struct, frozen=True):
         version: Of the duotrain package that wrote the evidence.
         setup_hash: The run's first record, which identifies a run without a run_id.
         head_hash: The newest record that the node knows to be committed.
-        rewind_count: The rewinds under which a silo accepted that record.
+        rewind_count: The rewinds under which a silo accepted that record, or a server
+            synchronized its chain with the other server.
+        blocked_verification: A later `incomplete`, which did not replace a `failed`.
     """
 
     party: str = ""
@@ -50,6 +52,7 @@ class Statement(msgspec.Struct, frozen=True):
     verification: SignedResult | None = None
     certificates: tuple[str, ...] = ()
     rewind_count: int = 0
+    blocked_verification: SignedResult | None = None
 
 
 class PartyFiles(NamedTuple):
@@ -98,6 +101,7 @@ def create_statement(
         setup_hash = chain.entries[0].record_hash
         head_hash = chain.entries[chain.confirmed_count - 1].record_hash
     owner = read_state_owner(directory)
+    rewind_count = owner.synchronized_rewind_count if owner and node.chain else 0
     return Statement(
         party=party_name,
         replica_index=owner.replica_index if owner and owner.role in SERVER_NAMES else None,
@@ -107,7 +111,8 @@ def create_statement(
         head_hash=head_hash.hex(),
         model=models.read_summary(directory),
         verification=read_signed_result(directory),
-        rewind_count=node.silo_head.rewind_count if node.silo_head else 0,
+        rewind_count=node.silo_head.rewind_count if node.silo_head else rewind_count,
+        blocked_verification=read_blocked_result(directory),
     )
 
 

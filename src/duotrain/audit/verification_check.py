@@ -39,8 +39,10 @@ def check_verification(
     messages: dict[str, str] = {}
     passes = []
     for node in nodes:
-        name, signed = node.statement.party, node.statement.verification
-        if signed is None or not _is_relevant(node, signed, chains):
+        name = node.statement.party
+        candidates = node.statement.verification, node.statement.blocked_verification
+        signed = next((x for x in candidates if x and _is_relevant(node, x, chains)), None)
+        if signed is None:
             continue
         state, message = _judge_result(node, signed, consortium)
         if state in ("passed", "unauthenticated"):

@@ -3,6 +3,8 @@
 import contextlib
 from pathlib import Path
 
+from duotrain.storage.atomic_file import sync_path
+
 STANDBY_FILE_NAME = "standby.v1"
 
 
@@ -14,7 +16,10 @@ def set_standby_marker(state_directory: Path, is_standby: bool) -> None:
     """Only commands read the marker, so a node continues without it."""
     path = state_directory / STANDBY_FILE_NAME
     with contextlib.suppress(OSError):
+        if path.exists() == is_standby:
+            return
         if is_standby:
             path.write_bytes(b"")
-        elif path.exists():
+        else:
             path.unlink()
+        sync_path(state_directory)

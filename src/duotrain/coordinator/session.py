@@ -38,8 +38,9 @@ from duotrain.protocol.failures import RunHalted
 from duotrain.protocol.release_policy import requires_consent
 from duotrain.ring.types import Words
 from duotrain.runtime.options import NodeOptions
+from duotrain.runtime.state_owner import store_synchronized_rewind_count
 from duotrain.system.backlog import CountedQueue
-from duotrain.system.concurrency import run_first
+from duotrain.system.concurrency import run_first, run_in_daemon_thread
 from duotrain.training.continued_runs.continuation import create_seal
 from duotrain.training.model import SplitModel
 
@@ -133,6 +134,11 @@ class PeerSession:
         except HaltError as error:
             await replication.probe_peer()
             raise RunHalted(str(error)) from None
+        if rewind_count := node.ledger.run.rewind_count:
+            directory = node.monitor.state_directory
+            await run_in_daemon_thread(
+                lambda: store_synchronized_rewind_count(directory, rewind_count)
+            )
         self._admission.handle_failure_reports()
         options, model = self._load_setup_version()
         node.shutdown.record_synchronization()

@@ -37,6 +37,7 @@ from duotrain.verification.result import (
     VerificationResult,
     get_verification_directory,
     is_repetition_requested,
+    read_repeated_result,
     read_result,
     request_repetition,
 )
@@ -152,4 +153,5 @@ class VerificationLauncher:
             time.sleep(POLL_INTERVAL_SECONDS)
 
     def _read_results(self) -> list[VerificationResult]:
-        return list(filter(None, (read_result(self._run.path / name) for name in self._silo_names)))
+        directories = (self._run.path / name for name in self._silo_names)
+        return list(filter(None, map(read_repeated_result, directories)))

@@ -24,7 +24,11 @@ from duotrain.report.conclusion import create_conclusion, list_party_rows, list_
 from duotrain.report.data_profile import create_profile_section
 from duotrain.report.markup import create_element, create_note, create_table
 from duotrain.report.released_model import confirm_validations, describe_released_model
-from duotrain.silo.state_files.validation_log import VALIDATION_FILE_NAME, read_validations
+from duotrain.silo.state_files.validation_log import (
+    VALIDATION_FILE_NAME,
+    has_damaged_entries,
+    read_validations,
+)
 from duotrain.storage.output_file import replace_file
 from duotrain.training.bank_metrics import read_bank_metrics
 
@@ -98,7 +102,9 @@ def write_report_page(
         "Run": _create_summary(status, model_rows + list_run_identifiers(audit)),
         "Parties": _create_long_table(_PARTY_HEADERS, list_party_rows(audit)),
         "Audit": _create_audit(audit),
-        "Validation": _create_validation(validations, confirmed, status.party, model),
+        "Validation": _create_validation(
+            validations, confirmed, status.party, model, has_damaged_entries(state_directory)
+        ),
         "Released model": _create_bank_metrics(state_directory, model),
         "Data": create_profile_section(state_directory, next(setup_hashes, b"")),
         "Throughput": _create_throughput(state_directory),
@@ -154,7 +160,16 @@ def _create_validation(
     confirmed: list[dict[str, Any]] | None,
     party_name: str,
     model: Model | None,
+    is_damaged: bool,
 ) -> list[Element]:
+    if is_damaged:
+        warning = create_note(
+            f"{VALIDATION_FILE_NAME} has a damaged entry, which is omitted. To restore it, start "
+            "this silo and the servers."
+        )
+        if not validations:
+            return [warning]
+        return [warning, *_create_validation(validations, confirmed, party_name, model, False)]
     if not validations:
         return [create_note("No validation has run. Only silos see metrics.")]
     if confirmed is None:

@@ -19,6 +19,7 @@ VERIFY_OPTION = "--verify"
 START_HINT = f"every party must run with {VERIFY_OPTION}"
 DIRECTORY_NAME = "verification"
 RESULT_FILE_NAME = "verification.json"
+BLOCKED_RESULT_FILE_NAME = "incomplete.json"
 VERDICT_DIRECTORY_NAME = "verdicts"
 REPETITION_FILE_NAME = "repetition-requested"
 SIGNATURE_PURPOSE = "verification result 1"
@@ -89,17 +90,20 @@ def get_verification_directory(state_directory: Path) -> Path:
 def write_result(state_directory: Path, result: VerificationResult, credential: Credential) -> None:
     """Only a verdict replaces a `failed`, or a `passed` of the same head and output files."""
     stored = read_signed_result(state_directory)
-    if result.state == "incomplete" and stored and _is_standing(stored.result, result):
-        return
     signature = sign_message(credential, SIGNATURE_PURPOSE, _encode_result(result))
     signed = SignedResult(result, credential.certificate, signature)
+    if result.state == "incomplete" and stored and _is_standing(stored.result, result):
+        if stored.result.head_hash != result.head_hash:  # A rewind may have discarded the `failed`.
+            _write_signed_file(_get_blocked_path(state_directory), signed)
+        return
     for item in stored, signed:  # Release 0.3.0 has left its verdict only in verification.json.
         if item and item.result.state != "incomplete":
             _append_verdict(state_directory, item)
     _write_signed_file(_get_result_path(state_directory), signed)
     if result.state != "incomplete":
-        with translate_os_errors(path := _get_request_path(state_directory)):
-            path.unlink(missing_ok=True)
+        for path in _get_request_path(state_directory), _get_blocked_path(state_directory):
+            with translate_os_errors(path):
+                path.unlink(missing_ok=True)
 
 
 def _is_standing(stored: VerificationResult, new: VerificationResult) -> bool:
@@ -143,9 +147,25 @@ def read_signed_result(state_directory: Path) -> SignedResult | None:
     return signed
 
 
+def read_blocked_result(state_directory: Path) -> SignedResult | None:
+    """Return the `incomplete` that has not replaced the stored `failed` of another head."""
+    stored = read_result(state_directory)
+    has_failed = stored is not None and stored.state == "failed"
+    return _read_signed_file(_get_blocked_path(state_directory)) if has_failed else None
+
+
 def read_result(state_directory: Path) -> VerificationResult | None:
     signed = read_signed_result(state_directory)
     return None if signed is None else signed.result
+
+
+def read_repeated_result(state_directory: Path) -> VerificationResult | None:
+    """Like `read_result`, but a `passed` is `incomplete` until a requested repetition has ended."""
+    result = read_result(state_directory)
+    if result is None or result.state != "passed" or not is_repetition_requested(state_directory):
+        return result
+    reason = "the repetition of an earlier `passed` has not ended"
+    return msgspec.structs.replace(result, state="incomplete", reason=reason)
 
 
 def request_repetition(state_directory: Path) -> None:
@@ -160,6 +180,10 @@ def is_repetition_requested(state_directory: Path) -> bool:
 
 def _get_request_path(state_directory: Path) -> Path:
     return get_verification_directory(state_directory) / REPETITION_FILE_NAME
+
+
+def _get_blocked_path(state_directory: Path) -> Path:
+    return get_verification_directory(state_directory) / BLOCKED_RESULT_FILE_NAME
 
 
 def _get_result_path(state_directory: Path) -> Path:

@@ -99,6 +99,19 @@ def test_finished_nodes_exit_when_restarted_alone(workspace):
             wait_for_exits(run, *names)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the comparison needs the setup")
+def test_finished_silo_rebuilds_its_profile_without_the_servers(workspace):
+    with start_run(workspace) as run:
+        finish_run(run)
+        path = run.get_state_directory("bank-000") / "profile.json"
+        expected = path.read_bytes()
+        path.unlink()
+        run.start_nodes("bank-000")
+        wait_for_exits(run, "bank-000")
+        assert path.exists()
+        assert path.read_bytes() == expected
+
+
 @pytest.mark.parametrize("is_missing", [True, False])
 def test_finished_silo_reports_the_last_step_after_losing_its_status(workspace, is_missing):
     """status.json is not fsynced, so a power loss removes it or leaves an older version."""

@@ -115,6 +115,19 @@ def test_lost_final_validation_is_retrained_with_the_same_data(tmp_path, has_cha
         assert list_steps(run, "setup") == []
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the deferred plans are lost")
+def test_lost_final_validation_is_retrained_without_consent_under_defer(tmp_path):
+    training = {"steps": 4, "straggler_policy": "defer", "min_contributing_silos": 2}
+    with create_private_run(tmp_path, **training) as run:
+        interrupt_release(run, None)
+        restore_servers_and_rewind(run)
+        start_until_step(run, None)
+        for node in run.nodes.values():
+            node.is_supervised = False
+        run.wait_until(lambda: run.nodes["orchestrator"].process.poll() is not None, "its exit")
+        assert list_steps(run, "export") == [4]
+
+
 def test_stated_rewind_does_not_wait_for_a_departed_bank(tmp_path):
     with create_private_run(tmp_path) as run:
         train_until_step(run, 2)

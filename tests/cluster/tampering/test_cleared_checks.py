@@ -48,3 +48,25 @@ def test_training_waits_for_a_deferred_bank_after_a_clearing(tmp_path, server_na
         assert "injected failure" in run.wait_for_failure("orchestrator")
         run.stop_nodes(*run.nodes)
         assert run.read_chain("helper").entries[-1].record == head
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only one replica stores the failure")
+def test_replica_that_missed_a_failed_check_does_not_clear_it_for_its_bank(tmp_path):
+    with start_run(create_workspace(tmp_path, (400, 200))) as run:
+        run.advance_to(1)
+        run.stop_nodes(*run.nodes)
+        head, bank_name = run.read_chain("helper").entries[-1].record, run.silo_names[-1]
+        for name in *SERVER_NAMES, bank_name:
+            file = FailedCheckFile(run.get_state_directory(name), mock.Mock(party_name=name))
+            file.record_failure(FailedCheck(head.index + 1, "injected failure"), bank_name)
+        for name in SERVER_NAMES:
+            clear_failed_check(run.get_state_directory(name))
+        run.control.set_step_limit(head.step + 1)
+        run.start_nodes(*(name for name in run.nodes if name != bank_name))
+        replica = run.nodes[run.start_copy(bank_name)]
+
+        def has_trained():
+            return run.get_reported_step() > head.step
+
+        run.wait_until(lambda: has_trained() or replica.process.poll(), "a step or a halt")
+        assert not has_trained()

@@ -3,9 +3,12 @@
 import shutil
 from contextlib import closing
 
+import pytest
+
 from duotrain.audit.log_audit import read_evidence
 from duotrain.audit.run_audit import audit_run
 from duotrain.audit.signing import write_evidence_file
+from duotrain.commit import standby_marker
 from duotrain.commit.fingerprints import FINGERPRINT_FILE_NAME, SeedFingerprintLog
 from duotrain.monitoring.monitor import Monitor
 from support.ledger_pair import execute_sql, run_with_pair
@@ -79,3 +82,24 @@ async def test_record_that_the_successor_discarded_is_found_only_if_confirmed(pa
     assert list_failed_checks(replaced_directory, *pair.directories) == {"silo_head"}
     execute_sql(replaced_directory, "UPDATE records SET is_confirmed = 0 WHERE record_index = 2")
     assert list_failed_checks(replaced_directory, *pair.directories) == set()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the gap looks like corruption")
+@run_with_pair
+async def test_coordinator_that_was_replaced_during_a_backfill_passes(pair):
+    """Release 0.3.0 stored the head before the older records."""
+    replaced_directory = await replace_orchestrator(pair)
+    execute_sql(replaced_directory, "DELETE FROM records WHERE record_index = 0")
+    assert list_failed_checks(replaced_directory, *pair.directories) == set()
+
+
+def test_each_change_of_the_standby_marker_is_durable(tmp_path, monkeypatch):
+    synced_states = []
+    monkeypatch.setattr(
+        standby_marker,
+        "sync_path",
+        lambda path: synced_states.append(standby_marker.is_standby_directory(path)),
+    )
+    for is_standby in False, True, True, False:
+        standby_marker.set_standby_marker(tmp_path, is_standby)
+    assert synced_states == [True, False]

@@ -117,6 +117,20 @@ def test_a_flipped_bit_in_a_key_loses_only_its_line(invoke, tmp_path):
     assert get_step_timing(directory).round_count == 3
 
 
+def test_damaged_validation_is_not_reported_as_absent(invoke, tmp_path):
+    async def write_status():
+        async with Monitor("bank", "silo", directory, 2):
+            pass
+
+    directory = tmp_path / "state"
+    asyncio.run(write_status())
+    (directory / "validation.jsonl").write_text('{"step":1,"checksum":"00"}\n')
+    assert invoke("report", "state").exit_status == 0
+    text = Page((tmp_path / "report.html").read_text()).text
+    assert "validation.jsonl has a damaged entry" in text
+    assert "No validation has run" not in text
+
+
 @given(st.just(0.0) | st.floats(1e-12, 1e15))
 def test_ticks_cover_the_maximum(maximum):
     ticks = compute_ticks(maximum)

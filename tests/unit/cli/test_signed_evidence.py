@@ -26,7 +26,9 @@ from duotrain.commit.record import decode_record, encode_record
 from duotrain.commit.silo_head import SiloHead, read_current_slot
 from duotrain.config.consortium import Silo, load_consortium, write_consortium
 from duotrain.config.run_table import RunTable
+from duotrain.errors import ConfigError
 from duotrain.model_file import MODEL_FILE_NAME, read_model, save_model
+from duotrain.monitoring.status_files import read_node_status
 from duotrain.net.identities.identity import (
     encrypt_identity,
     generate_identity,
@@ -36,7 +38,17 @@ from duotrain.net.identities.identity import (
 from duotrain.net.identities.passphrase import PASSPHRASE_VARIABLE
 from duotrain.net.identities.signatures import sign_message
 from duotrain.nn.pytorch.module_fingerprint import list_factories
-from duotrain.verification.result import VerificationResult, write_result
+from duotrain.runtime.state_owner import (
+    check_state_owner,
+    store_state_owner,
+    store_synchronized_rewind_count,
+)
+from duotrain.verification.result import (
+    VerificationResult,
+    read_repeated_result,
+    request_repetition,
+    write_result,
+)
 from support.cluster_harness import run_cli
 
 RUN_NAME, OTHER_RUN_NAME = "d26514a/sgd", "d26514a/rewound"
@@ -438,6 +450,82 @@ def test_chain_that_a_bank_has_accepted_after_a_rewind_is_current(run):
     assert run.read_audit(*paths, *TRUST_OPTIONS)["is_verified"]
 
 
+def test_chain_that_the_servers_have_synchronized_after_a_rewind_is_current(run):
+    paths, consortium = run.write_files(), load_consortium(CONSORTIUM_PATH)
+    table = consortium.run.add_rewind(1, read_current_slot(RUN / BANK).setup_hash.hex(), None)
+    write_consortium(CONSORTIUM_PATH, msgspec.structs.replace(consortium, run=table))
+    directory = RUN / "helper"
+    assert run.read_audit(directory)["checks"] == {"agreement"}
+    store_synchronized_rewind_count(directory, 1)
+    store_state_owner(directory, read_node_status(directory))  # The coordinator restarts.
+    (directory / "status.json").write_bytes(b"")
+    assert run.read_audit(directory)["checks"] == set()
+    assert run.read_audit(directory, *paths, *TRUST_OPTIONS)["checks"] == set()
+
+
+def test_evidence_without_a_party_counts_once_with_its_directory(run):
+    run.write_files()
+    for name, chain_count in (BANK, 0), ("helper", 1):
+        (node,) = read_evidence_file(Path(f"{name}.json"))
+        node.statement, node.signatures = {}, []
+        Path("earlier.json").write_bytes(encode_evidence([node]))
+        for later_path in RUN / name, f"{name}.json":
+            result = run.read_audit("earlier.json", later_path)
+            assert (result["checks"], result["chain_count"]) == (set(), chain_count)
+
+
+@pytest.mark.parametrize("is_replaced", [False, True])
+def test_stopped_coordinator_does_not_hide_the_model_of_newer_heads(run, is_replaced):
+    """Its evidence is a replaced coordinator's, or an earlier file of the running one."""
+    paths = run.write_files()[2:]
+
+    def truncate_chain(node, record_count, is_running):
+        entries = node.chain.entries[:record_count]
+        node.chain = node.chain._replace(entries=entries, confirmed_count=record_count)
+        node.statement["head_hash"] = entries[-1].record_hash.hex()
+        node.is_running, node.collected_at = is_running, float(record_count)
+
+    def edit_stopped_node(node):
+        truncate_chain(node, 2, False)
+        if is_replaced:
+            node.statement["replica_index"], node.directory_id = 1, "00"
+
+    paths += [
+        write_edited_evidence("helper", "stopped.json", edit_stopped_node),
+        write_edited_evidence("helper", "running.json", lambda x: truncate_chain(x, 3, True)),
+    ]
+    for name in run.bank_names:
+        write_edited_evidence(name, f"{name}.json", lambda x: vars(x).update(head_time=10.0))
+    result = run.read_audit(*paths, *TRUST_OPTIONS, "--model", MODEL_PATH)
+    assert (result["checks"], result["matches_model_file"]) == (set(), True)
+
+
+def test_discarded_failure_does_not_hide_a_stalled_verification(run):
+    run.store_results(head_hash="a record that a rewind discarded", state="failed")
+    run.store_results(state="incomplete")
+    for arguments in ("--run-dir", RUN), (*run.write_files(), *TRUST_OPTIONS):
+        assert run.read_audit(*arguments)["checks"] == {"verification"}
+    run.store_results()
+    assert run.read_audit("--run-dir", RUN)["is_verified"]
+
+
+def test_earlier_pass_is_not_the_result_of_an_unfinished_repetition(run):
+    run.store_results(BANK)
+    request_repetition(RUN / BANK)
+    assert read_repeated_result(RUN / BANK).state == "incomplete"
+    run.store_results(BANK)
+    assert read_repeated_result(RUN / BANK).state == "passed"
+
+
+@pytest.mark.parametrize(("name", "role"), [(BANK, "silo"), ("helper", "helper")])
+def test_trained_directory_keeps_its_owner_without_a_status(run, name, role):
+    store_state_owner(RUN / name, read_node_status(RUN / name))
+    (RUN / name / "status.json").write_bytes(b"")
+    check_state_owner(RUN / name, name, role)
+    with pytest.raises(ConfigError, match=f"is the state directory of {name} "):
+        check_state_owner(RUN / name, "other", role)
+
+
 def test_parties_may_have_equal_hosts_and_paths(run):
     run.store_results()
     paths = run.write_files()
@@ -469,6 +557,19 @@ def test_consortium_file_of_the_next_run_is_not_the_default(run, invoke):
     assert run.read_audit(RUN / BANK)["checks"] == set()
     outcome = invoke("report", RUN / BANK, "--with", f"{run.bank_names[-1]}.json")
     assert "pass that run's consortium file as --consortium" in outcome.get_error()
+    for path in RUN / BANK, f"{BANK}.json":
+        outcome = invoke("audit", RUN / "helper" / "worker-0", path, f"{run.bank_names[-1]}.json")
+        assert "pass that run's consortium file as --consortium" in outcome.get_error()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no run.id tells the files apart")
+def test_consortium_file_of_the_next_run_without_a_run_id_is_not_the_default(run, invoke):
+    run.write_files()
+    consortium = load_consortium(CONSORTIUM_PATH)
+    consortium = msgspec.structs.replace(consortium, silos=consortium.silos[:-1])
+    write_consortium(CONSORTIUM_PATH, consortium)
+    outcome = invoke("audit", RUN / BANK, f"{run.bank_names[-1]}.json")
+    assert "FAILED signature" not in outcome.stdout
 
 
 def test_earlier_release_is_not_the_newest_model(run, invoke):

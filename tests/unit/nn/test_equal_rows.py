@@ -25,3 +25,18 @@ def test_logits_do_not_depend_on_the_index_or_the_row_count(tmp_path, width):
             with threadpool_limits(1):  # As in every command.
                 logits.update(model.compute_logits(weights, rows).ravel().tolist())
         assert len(logits) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="PyTorch selects kernels by shape")
+def test_logits_of_a_module_do_not_depend_on_the_index_or_the_row_count(tmp_path):
+    module = {"type": "torch", "factory": "stored_modules:GatedLinear", "out_features": 67}
+    layers = [{"type": "linear", "out_features": 300}, module, *list_layers(1)]
+    write_job(tmp_path / "job.toml", {"model": {"silo": layers, "server": []}})
+    model, generator = FloatModel(load_job(tmp_path / "job.toml")), np.random.default_rng(0)
+    weights = generator.normal(scale=0.1, size=model.layout.size)
+    for features in generator.integers(-(2**17), 2**17, (20, 4)):
+        logits = set()
+        for count in 1, 2, 7, 193:
+            rows = Rows(np.tile(features, (count, 1)), np.empty((count, 0), int), np.zeros(count))
+            logits.update(model.compute_logits(weights, rows).ravel().tolist())
+        assert len(logits) == 1

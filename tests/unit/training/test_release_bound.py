@@ -228,3 +228,23 @@ def test_recommended_job_needs_no_consent(row_count, positive_counts):
     check_gradient_sharing(SplitModel(job), False)
     comparison = compare_counts(job, positive_counts, row_count)
     check_setup_minimums(RunTerms(job, RunTable(), row_count), 8000, None, comparison)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the counts include duplicates")
+def test_copies_of_one_row_do_not_meet_the_class_minimum():
+    """All rows of a class in `summarize_rows` are equal."""
+    assert not compare_counts(create_job(), [1000, 1000]).factor
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the bound ignores step_offset")
+def test_passes_of_earlier_runs_raise_the_class_minimum():
+    job = create_job(hidden_widths=(128, 128))
+    training = msgspec.structs.replace(job.training, step_offset=100_000)
+    model = msgspec.structs.replace(job.model, warm_start="continuation.safetensors")
+    continued_job = msgspec.structs.replace(job, training=training, model=model)
+    assert count_job_minimum(continued_job, ROW_COUNT) > count_job_minimum(job, ROW_COUNT)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its setup record has no counts")
+def test_stored_private_run_compares_its_class_counts():
+    assert count_comparison_words(create_job().replace_rules(RunRules.from_setup_version(6)))

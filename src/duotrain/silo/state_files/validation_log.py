@@ -157,6 +157,10 @@ def read_validations(state_directory: Path) -> list[dict[str, Any]]:
     return list(msgspec.json.decode(msgspec.json.encode(entries)))
 
 
+def has_damaged_entries(state_directory: Path) -> bool:
+    return not _read_entries(state_directory / VALIDATION_FILE_NAME)[1]
+
+
 def _write_entries(path: Path, entries: Iterable[_Entry]) -> None:
     merged = {entry.attempt: entry for entry in entries}
     ordered = sorted(merged.values(), key=lambda entry: entry.step)

@@ -1,0 +1,13 @@
+# A power loss could undo a change of `standby.v1`
+
+**Found by.** A reading of the code.
+
+**Symptom.** None was observed. Commands would take a stopped standby for an active coordinator, or the reverse.
+
+**Cause.** The directory was not synchronized.
+
+**Fix.** It is, after each change of the marker.
+
+**Cost.** One fsync per change of role.
+
+**Test.** `test_each_change_of_the_standby_marker_is_durable`.
