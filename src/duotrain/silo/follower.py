@@ -140,7 +140,8 @@ class SiloFollower:
         elif record.kind == "export" or isinstance(masked, LazyWords):
             exported = self.unmasker.unmask_export(record, masked, seeds)
             self.heads.accept_record(record)
-            self.heads.write_changes()
+            with contextlib.suppress(DiskFullError):  # `store_export` repeats the write.
+                self.heads.write_changes()
             self._apply_export(record, exported, [release.seal_fingerprint for release in releases])
         else:
             released = self.unmasker.unmask_record(record, masked, seeds)

@@ -100,7 +100,9 @@ class OutputWriter:
         is_protected = not is_consenting and release and record.step < release.step
         if record.step and not is_protected:  # The model of step 0 is known from the job.
             release = new_release
+        # This write is first, because it keeps the release in memory if the disk is full.
         self._releases.store_release(release, self._validations.count_entries(record.step))
+        self._heads.write_changes()
         self._validations.write_entries()
         self._needs_replay = False
         is_head = (head := self._heads.head) is not None and head.record_hash == record_hash
