@@ -55,7 +55,8 @@ def test_row_program_pads_every_word(tmp_path, loss_type, receiver_index):
 
 
 @pytest.mark.parametrize("receiver_index", [0, 1])
-def test_summary_program_pads_every_word(tmp_path, receiver_index, monkeypatch):
+@pytest.mark.parametrize("curve_bit", [0, 1])
+def test_summary_program_pads_every_word(tmp_path, curve_bit, receiver_index, monkeypatch):
     """The histogram has 32 bins, because `Experiment` cannot follow packed blocks of 512 words."""
     monkeypatch.setattr(reduced_summary, "COARSE_HISTOGRAM_SIZE", 4)
     model = create_model(tmp_path, "bce")
@@ -66,6 +67,7 @@ def test_summary_program_pads_every_word(tmp_path, receiver_index, monkeypatch):
         await finish_summary(context, engine, OperandPort(engine, operands))
 
     def run(**options):
-        mpc_harness.run_on_shares(run_program, summary, **options)
+        owner = mpc_harness.yield_inputs(np.array([curve_bit], np.int64))
+        mpc_harness.run_on_shares(run_program, summary, owner=owner, **options)
 
     assert Experiment(run, receiver_index, 0).count_unpadded_words() == 0
