@@ -6,7 +6,8 @@
 
 **Cause.** The directory was not synchronized.
 
-**Fix.** It is, after each change of the marker.
+**Fix.** It is, after each change of the marker. A node does that in a thread, and does not wait for it. The first version called fsync in the event loop, which
+`test_no_event_loop_calls_fsync_while_the_run_needs_its_node` detected.
 
 **Cost.** One fsync per change of role.
 

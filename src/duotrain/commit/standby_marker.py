@@ -1,5 +1,6 @@
 """Marks the state directory of a coordinator that is not active, whose chain may lag."""
 
+import asyncio
 import contextlib
 from pathlib import Path
 
@@ -22,4 +23,14 @@ def set_standby_marker(state_directory: Path, is_standby: bool) -> None:
             path.write_bytes(b"")
         else:
             path.unlink()
+        try:
+            loop = asyncio.get_running_loop()
+        except RuntimeError:
+            _sync_directory(state_directory)
+        else:  # A slow fsync in the event loop would stop the node's heartbeats.
+            loop.run_in_executor(None, _sync_directory, state_directory)
+
+
+def _sync_directory(state_directory: Path) -> None:
+    with contextlib.suppress(OSError):
         sync_path(state_directory)
