@@ -16,6 +16,7 @@ from duotrain.config.job import (
     FocalSpec,
     Job,
     LinearSpec,
+    ReluSpec,
     TrainingSpec,
     iterate_layer_list,
 )
@@ -93,7 +94,25 @@ def describe_shortfall(job: Job, step: int, training_row_count: int | None) -> s
                 f"with loss.alpha = {loss.alpha:g}, {subject} has no row of one class, which is "
                 f"below the minimum of {MIN_CLASS_ROW_COUNT:,}"
             )
+        if (setting := _find_inactive_unit_cause(job)) and MIN_CLASS_ROW_COUNT:
+            return (
+                f"with {setting}, a ReLU unit of {subject} may be active for a single row, which "
+                f"is below the minimum of {MIN_CLASS_ROW_COUNT:,}"
+            )
     return None
+
+
+def _find_inactive_unit_cause(job: Job) -> str | None:
+    """Return the setting under which a server's ReLU units may start nearly inactive.
+
+    A unit's change sums only the rows that activate it, so no count of the job's rows bounds it.
+    With random weights and centered inputs, a unit starts active for about half of the rows.
+    """
+    if not any(isinstance(spec, ReluSpec) for spec in job.model.server):
+        return None
+    if job.model.warm_start is not None:
+        return "model.warm_start"
+    return "data.standardize = false" if job.data.numeric and not job.data.standardize else None
 
 
 def get_earliest_end_step(job: Job) -> int:

@@ -145,7 +145,7 @@ def test_evaluation_gives_the_reference_metrics_and_no_histogram(tmp_path):
 def test_release_at_step_0_evaluates_no_warm_start_without_consent(tmp_path):
     job = {
         "data": {"validation_fraction": 0.2, "stable_inputs": True},
-        "model": {"silo": []},
+        "model": {"silo": [], "server": [{"type": "linear", "out_features": 1}]},
         "training": {"steps": 1000, "batch_size": 100},
     }
     first = create_workspace(tmp_path / "first", (100, 50), job=job)

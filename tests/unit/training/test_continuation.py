@@ -217,7 +217,9 @@ def test_private_job_applies_the_minimums_to_its_own_steps_and_its_first_validat
     check_job({"validation": {"interval": 1000, "release_best": "loss"}})
     with pytest.raises(ConfigError, match="first validation's model of 999 step"):
         check_job({"validation": {"interval": 999, "release_best": "loss"}})
-    warm_start = {"model": {"warm_start": "file"}}
+    warm_start = {
+        "model": {"warm_start": "file", "server": [{"type": "linear", "out_features": 1}]}
+    }
     with pytest.raises(ConfigError, match="a model of 1 step"):
         check_job(warm_start | {"training": {"step_offset": 5000, "steps": 1}})
     continued = check_job(warm_start | {"training": {"step_offset": 500, "steps": 1000}})

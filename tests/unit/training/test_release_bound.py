@@ -20,7 +20,11 @@ from duotrain.training.class_minimums import (
     decode_comparison,
 )
 from duotrain.training.model import SplitModel
-from duotrain.training.release_bound import count_effective_steps, count_job_minimum
+from duotrain.training.release_bound import (
+    count_effective_steps,
+    count_job_minimum,
+    describe_shortfall,
+)
 
 ROW_COUNT = 100_000
 
@@ -99,6 +103,20 @@ def test_effective_steps_match_the_optimizers_response(schedule, weight_decay, m
         silo_optimizer.update(state, gradient, step)
     expected = state[0].sum() / state[0].min()
     assert count_effective_steps(job.training, 1000) == pytest.approx(expected, rel=0.08)
+
+
+@pytest.mark.parametrize("hidden_widths", [(), (8,)])
+def test_units_that_may_start_inactive_need_consent(hidden_widths):
+    job = create_job(hidden_widths=hidden_widths)
+    assert describe_shortfall(job, 1000, ROW_COUNT) is None
+    model = msgspec.structs.replace(job.model, warm_start="model.safetensors")
+    jobs = {
+        "model.warm_start": msgspec.structs.replace(job, model=model),
+        "data.standardize": create_job(hidden_widths=hidden_widths, data={"standardize": False}),
+    }
+    for setting, job in jobs.items():
+        assert (setting in (describe_shortfall(job, 1000, ROW_COUNT) or "")) == bool(hidden_widths)
+        assert describe_shortfall(job, 0, ROW_COUNT) is None
 
 
 def test_large_update_by_one_row_needs_consent():
