@@ -136,6 +136,10 @@ class Shutdown:
         if not self.has_ended:
             self._pending.keys |= self._select_replicas(keys)
 
+    def get_expected_replicas(self) -> set[NodeKey]:
+        """Return each silo's replica 0, and the other replicas that have yet to learn the end."""
+        return {(name, 0) for name in self._silo_names} | self._select_replicas(self._pending.keys)
+
     def _select_replicas(self, keys: Iterable[NodeKey]) -> set[NodeKey]:
         return {key for key in keys if key[0] in self._silo_names}
 

@@ -5,6 +5,7 @@ import asyncio
 from duotrain.commit.errors import SessionError
 from duotrain.commit.record import is_in_roster
 from duotrain.coordinator.node import CoordinatorNode
+from duotrain.coordinator.pending_nodes import NodeKey
 from duotrain.coordinator.silos.silo_registry import SiloRegistry
 from duotrain.errors import (
     ConfigError,
@@ -32,7 +33,7 @@ class SiloAdmission:
         """Fails if a silo's hello shows that the run cannot continue."""
         self._node = node
         self._halt_messages: list[messages.BaseMessage] = []
-        self._informed_names: set[str] = set()
+        self._informed_replicas: set[NodeKey] = set()
         self._failure_reports: dict[tuple[str, bytes, bytes], Connection] = {}
 
     async def serve_silo(self, connection: Connection) -> None:
@@ -67,23 +68,23 @@ class SiloAdmission:
         self._halt_messages = halt_messages
         for connection in self.connections:
             if not connection.is_closed:
-                self._informed_names.add(connection.peer_name)
+                self._informed_replicas.add((connection.peer_name, connection.hello.replica_index))
             for message in halt_messages:
                 connection.send(message)
 
     async def wait_for_late_silos(self) -> None:
-        """After `announce_halt`. A silo that misses it would wait for the servers forever."""
-        options = self._node.options
-        names = {silo.name for silo in options.consortium.silos}
+        """After `announce_halt`. A replica that misses it would wait for the servers forever."""
+        options, keys = self._node.options, self._node.shutdown.get_expected_replicas()
         await self._node.changes.wait_with_timeout(
-            lambda: names <= self._informed_names, min(options.linger_seconds, HALT_TIMEOUT_SECONDS)
+            lambda: keys <= self._informed_replicas,
+            min(options.linger_seconds, HALT_TIMEOUT_SECONDS),
         )
 
     async def _repeat_halt(self, connection: Connection) -> None:
         for message in self._halt_messages:
             connection.send(message)
         await connection.wait_closed()
-        self._informed_names.add(connection.peer_name)
+        self._informed_replicas.add((connection.peer_name, connection.hello.replica_index))
         self._node.changes.notify()
 
     def handle_failure_reports(self) -> None:

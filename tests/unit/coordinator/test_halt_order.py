@@ -6,8 +6,11 @@ from unittest import mock
 import pytest
 
 from duotrain.coordinator.process import Coordinator
+from duotrain.coordinator.shutdown import Shutdown
 from duotrain.coordinator.silo_admission import SiloAdmission
 from duotrain.protocol.messages import Finish
+from duotrain.system.concurrency import Notifier
+from support.node_harness import create_options
 
 
 @pytest.mark.parametrize("server_index", [0, 1])
@@ -25,3 +28,30 @@ def test_silos_get_a_halt_before_the_other_server(server_index):
     asyncio.run(announce_halt())
     sends = [call for call in coordinator.mock_calls if call[0].endswith(".send")]
     assert sends == [mock.call.silo.send(message), mock.call._node.peer.send(message)]
+
+
+@pytest.mark.parametrize("late_index", [0, 1])
+def test_orchestrator_waits_after_a_halt_for_each_replica_of_a_bank(tmp_path, late_index):
+    options = create_options(tmp_path, "orchestrator")
+    names = [silo.name for silo in options.consortium.silos]
+
+    def create_connection(name, replica_index):
+        hello = mock.Mock(replica_index=replica_index)
+        return mock.Mock(peer_name=name, hello=hello, is_closed=False, wait_closed=mock.AsyncMock())
+
+    async def announce_halt():
+        node = mock.Mock(options=options, changes=mock.AsyncMock(notify=mock.Mock()))
+        ledger, *others = mock.Mock(), mock.Mock(), mock.Mock(), Notifier(), mock.Mock()
+        node.shutdown = Shutdown(options, 0, ledger, *others)
+        node.shutdown.expect_replicas([(names[0], 1)])
+        admission = SiloAdmission(node)
+        admission.connections.add(create_connection(names[0], 1 - late_index))
+        admission.connections.update(create_connection(name, 0) for name in names[1:])
+        admission.announce_halt([Finish("halt")])
+        await admission.wait_for_late_silos()
+        is_complete = node.changes.wait_with_timeout.call_args.args[0]
+        assert not is_complete()
+        await admission.serve_silo(create_connection(names[0], late_index))
+        assert is_complete()
+
+    asyncio.run(announce_halt())
