@@ -419,6 +419,10 @@ class Preflight:
             self._model.silo_sum_size + self._model.count_checkpoint_words(slices) // interval
         )
         payload_bytes = WORD_BYTES * (step_size * retained_steps + 2 * slices.element_count)
+        if training.export_interval is not None:
+            export_size = self._model.count_released_words("export")
+            export_size += self._model.export_row_count * self._model.server.layout.size
+            payload_bytes += WORD_BYTES * export_size * (retained_steps // training.export_interval)
         silo_count = len(self._consortium.silos)
         validation_bytes = WORD_BYTES * self._model.count_released_words("validation")
         validation_bytes += ENCRYPTED_METRICS_BYTES * silo_count + 2 * FILE_BLOCK_BYTES

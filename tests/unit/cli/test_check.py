@@ -310,6 +310,18 @@ def test_server_needs_under_2_gb_of_disk_for_32_million_sparse_parameters(
     assert float(re.findall(r"about ([\d.]+) GB needed", outcome.stdout)[0]) < 2
 
 
+def test_disk_estimate_counts_the_exports_since_the_last_checkpoint(
+    invoke, create_consortium, tmp_path
+):
+    """Each export keeps at least a word for each of 2^17 server weights, or 1.05 MB."""
+    layers = [{"type": "linear", "out_features": count} for count in (512, 256, 1)]
+    training = {"steps": 1000, "checkpoint_interval": 1000, "export_interval": 1}
+    create_workspace(tmp_path, job={"model": {"server": layers}, "training": training})
+    create_consortium()
+    outcome = invoke("check", "--identity", "north", "--state-dir", "state", "--offline")
+    assert float(re.findall(r"about ([\d.]+) GB needed", outcome.stdout + outcome.stderr)[0]) > 1
+
+
 def test_disk_estimate_counts_the_validations_that_are_not_stored_yet(
     invoke, create_consortium, tmp_path
 ):
