@@ -16,6 +16,7 @@ from duotrain.audit.log_audit import audit_directories
 from duotrain.commit.errors import SessionError
 from duotrain.commit.history import read_history
 from duotrain.commit.ledger import Ledger
+from duotrain.commit.persistence.database import ChainDatabase
 from duotrain.commit.persistence.payload_files import get_payload_path
 from duotrain.commit.replication.messages import ChainPayloadRequest
 from duotrain.errors import DiskFullError, HaltError, StorageError
@@ -332,3 +333,23 @@ async def test_a_server_with_a_complete_replay_does_not_prune_for_its_peer(pair,
     await pair.restart()
     assert pair.ledgers[server_index].prune_index == checkpoint.index
     assert audit_directories(pair.directories).is_passing
+
+
+@pytest.mark.parametrize("has_database", [True, False])
+@run_with_pair
+async def test_a_leftover_replacement_is_installed_only_without_a_database(pair, has_database):
+    path = pair.directories[0] / "chain.sqlite"
+    pair.close()
+    replacement_content = path.read_bytes()
+    await pair.restart()
+    await pair.commit_kinds("step", "step")
+    pair.close()
+    (path.parent / "replacement").mkdir()
+    replacement_path = path.parent / "replacement" / "complete.sqlite"
+    if has_database:
+        replacement_path.write_bytes(replacement_content)
+    else:
+        path.rename(replacement_path)
+    with closing(ChainDatabase(path.parent)) as database:
+        assert database.load_chain().entries[-1].header.index == 2
+    assert not replacement_path.exists()

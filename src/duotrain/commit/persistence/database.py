@@ -152,6 +152,7 @@ class ChainDatabase:
         self.paths = [Path(f"{self._path}{suffix}") for suffix in ("", "-wal", "-shm", "-journal")]
         self.is_open = False
         self._replacement_directory = state_directory / REPLACEMENT_DIRECTORY_NAME
+        self._has_own_replacement = False
         self._file_states: list[_FileState] = []
         self._is_overwritten = False
         self._min_record_count = 0
@@ -245,6 +246,7 @@ class ChainDatabase:
             if replacement.paths[1].exists():  # Closing failed to move the log into the file.
                 raise create_disk_full_error(directory)
             replacement.paths[0].rename(directory / COMPLETE_REPLACEMENT_NAME)
+            self._has_own_replacement = True
             with self._read_lock:
                 self.close()
                 return self.load_chain()
@@ -300,14 +302,18 @@ class ChainDatabase:
         self._connection.close()
 
     def _install_replacement(self) -> None:
-        """Finish `replace_chain`, also if a crash or a full disk has interrupted it."""
+        """Finish `replace_chain`, also if a crash or a full disk has interrupted it.
+
+        An earlier process's replacement yields to an existing database, which may be a backup.
+        """
         path = self._replacement_directory / COMPLETE_REPLACEMENT_NAME
-        if path.exists():
+        if path.exists() and (self._has_own_replacement or not self._path.exists()):
             sync_path(path.parent)
             quarantine_files(self._path.parent, self.paths)
             path.rename(self._path)
             sync_path(self._path.parent)
-            sync_path(path.parent)  # If the entry returned, it would replace newer records.
+            sync_path(path.parent)
+        self._has_own_replacement = False
 
     def _list_file_states(self) -> list[_FileState]:
         """Return those of the database and its write-ahead log, or [] if one is missing."""
