@@ -84,6 +84,9 @@ A random default ID was not added, because parties that each write the consortiu
 
 A party that cannot reach a healthy active coordinator causes no takeover. That needs the parties' reports of whom they reach, and was not tried.
 A split vote, with a bank down, also waits. One candidate could concede through the banks, but that was not built.
+A second copy of replica 1 is admitted while the first is cut off, because it equals a replaced machine. The first is then refused.
+
+`tests/simulation/test_election_limits.py` has an expected failure for each wait and for the second copy.
 
 ## Costs
 

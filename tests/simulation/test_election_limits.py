@@ -1,6 +1,7 @@
 """Schedules that the election's rules do not handle. journal/election-rules.md has the reasons."""
 
 import pytest
+from msgspec.structs import replace
 
 from simulation.disk_image import DiskImage
 from simulation.scenario import SERVER_NAMES
@@ -8,6 +9,7 @@ from simulation.scripted import ViolationError
 from simulation.standby_runs import start_run
 from simulation.test_stale_coordinators import create_earlier_images, replace_active_pair
 from simulation.test_standbys import STANDBY_NAMES, begin_training
+from simulation.world import Node
 
 
 @pytest.mark.xfail(strict=True, raises=ViolationError, reason="it equals an ordinary restart")
@@ -52,3 +54,61 @@ def test_earlier_runs_replica_with_the_same_run_id_does_not_halt_the_run():
         run.replace_disk("bank-000.1", image)
         run.run_for(1)
         assert not errors.keys() & SERVER_NAMES
+
+
+def wait_for_vote_request(run):
+    """The helper's two coordinators stay disconnected, and replica 0 asks first."""
+    begin_training(run)
+    run.cut_link("helper", "helper.1", is_reset=True)
+    run.wait_until(lambda: run.get_asking_names() == {"helper"})
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no candidate concedes")
+def test_run_resumes_after_a_split_vote_with_a_bank_down():
+    with start_run(replica_counts=(1, 1, 2)) as run:
+        begin_training(run)
+        run.lose_node("bank-002.0")  # Its replica 1 trains, but has no vote.
+        wait_for_vote_request(run)
+        link = run.nodes["helper"], run.nodes["bank-001.0"]
+        run.world.network.blocked_until[link] = run.world.scheduler.now + 0.4
+        assert run.run_for(20, lambda step=run.step: run.step > step + 2)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may have confirmed records")
+def test_standby_takes_over_from_a_coordinator_that_crashes_after_its_vote_request():
+    with start_run() as run:
+        wait_for_vote_request(run)
+        run.run_for(1.5 * run.world.network.latency_seconds)
+        run.lose_node("helper")
+        assert run.run_for(20, lambda step=run.step: run.step > step + 2)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it equals a replaced machine")
+def test_second_copy_of_a_standby_is_refused_while_the_first_is_cut_off():
+    with start_run() as run:
+        begin_training(run)
+        heal_links = run.lose_node("helper.1", "isolation")
+        run.run_for(3)
+        world, consortium = run.world, run.world.consortium
+        helper = replace(consortium.helper, standby=consortium.helper.standby._replace(host="copy"))
+        world.consortium = replace(consortium, helper=helper)
+        errors = run.record_exits()
+        run.nodes["copy"] = Node("copy", "helper", 1, replica_index=1)
+        world.start_node(run.nodes["copy"])
+        run.run_for(3)
+        heal_links()
+        run.run_for(5)
+        assert "helper.1" not in errors
+        assert run.get_status("helper.1").state == "standby"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it only has its coordinator's chain")
+def test_standby_of_a_coordinator_that_has_yet_to_copy_the_chain_is_not_reported_as_ready():
+    with start_run() as run:
+        begin_training(run)
+        run.cut_links(["helper", "helper.1"], ["orchestrator", "orchestrator.1"])
+        run.observe_failover = lambda failover: None  # Both of the helper's disks are lost.
+        for name in "helper", "helper.1":
+            run.replace_disk(name, DiskImage())
+        run.run_for(3)
+        assert run.get_status("helper.1").state != "standby"

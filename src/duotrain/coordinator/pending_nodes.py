@@ -1,10 +1,9 @@
 """A coordinator's memory, across restarts, of the nodes that have yet to learn the run's end."""
 
 import asyncio
-import contextlib
 from pathlib import Path
 
-from duotrain.errors import StorageError
+from duotrain.errors import DiskFullError, StorageError
 from duotrain.storage.state_file import StateFile
 from duotrain.system.concurrency import create_thread_pool
 
@@ -20,7 +19,8 @@ class PendingNodes:
     def __init__(self, state_directory: Path) -> None:
         self._file = StateFile(state_directory / PENDING_NODES_FILE_NAME, list[NodeKey])
         self.keys = set(self._file.read_cached_value() or ())
-        self._stored_keys = set(self.keys)
+        self._stored_keys: set[NodeKey] | None = set(self.keys)
+        """None after a full disk, so that the next call writes again."""
         self._pool = create_thread_pool(1, "pending-nodes")
 
     def store_changes(self) -> None:
@@ -37,5 +37,8 @@ class PendingNodes:
             )
 
     def _write_keys(self, keys: list[NodeKey]) -> None:
-        with contextlib.suppress(StorageError):
+        try:
             self._file.replace_value(keys)
+        except StorageError as error:
+            if isinstance(error, DiskFullError):
+                self._stored_keys = None

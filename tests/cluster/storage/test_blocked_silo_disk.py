@@ -130,19 +130,29 @@ def test_blocked_fsync_of_the_head_does_not_block_a_validation(tmp_path):
         cluster.wait_until_step(cluster.get_status().committed_step + 100)
 
 
-@pytest.mark.parametrize("silo_layers", [[], [{"type": "linear", "out_features": 4}]], ids=len)
-def test_no_event_loop_calls_fsync_while_the_run_needs_its_node(tmp_path, silo_layers):
-    """A slow disk would stop the node's heartbeats, so that its peers close their connections."""
+def list_event_loop_fsyncs(directory, silo_layers):
+    """Return the function names on the stack of each fsync call in an event loop of a whole run."""
     job = {
         "data": {"validation_fraction": 0.2},
         "model": {"silo": silo_layers},
         "training": {"checkpoint_interval": 4, "straggler_policy": "defer"},
         "validation": {"interval": 7} if silo_layers else {},
     }
-    log_path = tmp_path / "fsyncs.log"
+    log_path = directory / "fsyncs.log"
     prefix = [sys.executable, "-c", LOOP_FSYNC_SCRIPT, str(log_path)]
-    create_workspace(tmp_path, job=job).run_cluster(command_prefix=prefix, has_standbys=True)
-    stacks = set(log_path.read_text().splitlines())
+    create_workspace(directory, job=job).run_cluster(command_prefix=prefix, has_standbys=True)
+    return set(log_path.read_text().splitlines())
+
+
+@pytest.mark.parametrize("silo_layers", [[], [{"type": "linear", "out_features": 4}]], ids=len)
+def test_no_event_loop_calls_fsync_while_the_run_needs_its_node(tmp_path, silo_layers):
+    """A slow disk would stop the node's heartbeats, so that its peers close their connections."""
+    stacks = list_event_loop_fsyncs(tmp_path, silo_layers)
     allowed_names = START_FUNCTIONS | END_FUNCTIONS
     assert stacks
     assert [stack for stack in stacks if allowed_names.isdisjoint(stack.split())] == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see END_FUNCTIONS")
+def test_no_event_loop_calls_fsync_at_the_start_or_the_end_of_a_run(tmp_path):
+    assert not list_event_loop_fsyncs(tmp_path, silo_layers=[])

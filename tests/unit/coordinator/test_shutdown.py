@@ -9,9 +9,12 @@ import pytest
 from duotrain.coordinator.attempt import ServerContext
 from duotrain.coordinator.helper import Helper
 from duotrain.coordinator.orchestrator import Orchestrator
+from duotrain.coordinator.pending_nodes import PendingNodes
 from duotrain.coordinator.shutdown import Shutdown
+from duotrain.errors import DiskFullError
 from duotrain.protocol import messages
 from duotrain.runtime.run_end import RUN_END_FILE_NAME, RunEndFile
+from duotrain.storage.state_file import StateFile
 from duotrain.system.concurrency import Notifier
 from support.cluster_harness import SMALL_JOB
 from support.node_harness import create_options
@@ -89,6 +92,32 @@ def test_orchestrator_with_an_empty_disk_awaits_a_spare_that_the_helper_has_seen
         assert task.done()
 
     asyncio.run(end_run())
+
+
+def test_pending_nodes_are_stored_once_the_disk_has_space(tmp_path):
+    pending = PendingNodes(tmp_path)
+    pending.keys.add(("helper", 0))
+    with mock.patch.object(StateFile, "replace_value", side_effect=DiskFullError("full")):
+        asyncio.run(pending.store_changes_in_thread())
+    asyncio.run(pending.store_changes_in_thread())
+    assert PendingNodes(tmp_path).keys == {("helper", 0)}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no node repeats the write")
+def test_run_end_is_stored_once_the_disk_has_space(tmp_path):
+    options = create_options(tmp_path, "helper")
+    ledger, workers = mock.Mock(head_hash=HEAD_HASH), mock.Mock(links=[], get_unfinished_names=list)
+    ledger.head.kind, ledger.head.step = "export", RUN_END.step
+
+    async def end_run():
+        shutdown = Shutdown(options, 1, ledger, mock.Mock(), workers, Notifier(), mock.Mock())
+        with mock.patch.object(StateFile, "overwrite_value", side_effect=DiskFullError("full")):
+            shutdown.handle_peer_message(RUN_END)
+        shutdown.handle_peer_message(messages.Finish())
+        await shutdown.run()
+
+    asyncio.run(end_run())
+    assert (options.state_directory / RUN_END_FILE_NAME).exists()
 
 
 def test_no_flipped_bit_changes_the_stored_end(tmp_path):
