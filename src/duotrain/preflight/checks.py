@@ -403,17 +403,18 @@ class Preflight:
         return f"{sizes}; fsync takes {1e3 * fsync_seconds:.1f} ms"
 
     def _estimate_disk_bytes(self) -> int:
-        """A silo stores its prepared rows; a server, a rotation of checkpoints and the chain.
-
-        Both keep every validation.
+        """A silo stores its prepared rows, an export's files and its snapshots. A server stores a
+        rotation of checkpoints and the chain. Both keep every validation.
         """
         training, validation_count = self._job.training, count_validations(self._job)
+        model, slices = self._model, self._model.checkpoint_slices
         if self._role == "silo":
-            row_count = 1 + self._model.checkpoint_row_count  # Of the tables, in an export's files.
-            table_bytes = WORD_BYTES * row_count * self._model.checkpoint_slices.element_count
+            export_size = (1 + model.checkpoint_row_count) * model.silo.layout.size
+            export_size += (1 + model.export_row_count) * model.server.layout.size
+            snapshot_size = (slices.slice_count + 1) * model.count_checkpoint_words(slices)
             log_bytes = 100 * training.steps + VALIDATION_LINE_BYTES * validation_count
-            return self._prepared_bytes + table_bytes + log_bytes
-        interval, slices = self._job.get_checkpoint_interval(), self._model.checkpoint_slices
+            return self._prepared_bytes + WORD_BYTES * (export_size + snapshot_size) + log_bytes
+        interval = self._job.get_checkpoint_interval()
         retained_steps = min(training.steps, (slices.slice_count + 1) * interval)
         step_size = (
             self._model.silo_sum_size + self._model.count_checkpoint_words(slices) // interval

@@ -322,6 +322,17 @@ def test_disk_estimate_counts_the_exports_since_the_last_checkpoint(
     assert float(re.findall(r"about ([\d.]+) GB needed", outcome.stdout + outcome.stderr)[0]) > 1
 
 
+def test_disk_estimate_of_a_bank_counts_its_dense_parameters(invoke, create_consortium, tmp_path):
+    """Its model and continuation files have four words for each of 8 million parameters."""
+    merchant = {"buckets": 1_000_000, "embedding_dim": 8}
+    training = {"optimizer": {"type": "adam"}}
+    job = {"data": {"categorical": {"merchant": merchant}}, "training": training}
+    create_workspace(tmp_path, job=job)
+    create_consortium()
+    outcome = invoke("check", *SILO_ARGUMENTS, "--offline")
+    assert float(re.findall(r"about ([\d.]+) GB needed", outcome.stdout)[0]) > 0.26
+
+
 def test_disk_estimate_counts_the_validations_that_are_not_stored_yet(
     invoke, create_consortium, tmp_path
 ):
