@@ -18,4 +18,4 @@ of a running, connected agent. A module without an input gradient counts as froz
 
 **Cost.** None.
 
-**Test.** `tests/unit/agent`, and `test_column_before_a_detached_input_stays_untrained`.
+**Test.** `tests/unit/agent`, and `test_column_stays_untrained_if_a_module_freezes_its_weights`.

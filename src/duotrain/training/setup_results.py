@@ -143,7 +143,7 @@ def decode_statistics(job: Job, released: Words, earlier: Statistics | None) -> 
             name
             for name, is_populated in flags
             if name in (earlier.untrained_columns or ())
-            and not (is_populated and _trains_inputs(job))
+            and not (is_populated and _trains_column(job, name))
         )
     fingerprints = earlier.list_fingerprints() if earlier else ()
     statistics = mark_untrained_columns(job, statistics, untrained_columns)
@@ -155,15 +155,28 @@ def decode_statistics(job: Job, released: Words, earlier: Statistics | None) -> 
     )
 
 
-def _trains_inputs(job: Job) -> bool:
-    """Return whether the first layer with weights trains, so that it can learn a new column."""
-    layers = (spec for _, spec, _ in job.iterate_silo_layers())
-    has_weights = any(not isinstance(spec, DropoutSpec | GeluSpec | ReluSpec) for spec in layers)
+def _trains_column(job: Job, name: str) -> bool:
+    """Return whether the first weights that read the column train, so that they can learn it."""
     if not job.get_rules().keeps_frozen_columns_untrained:
         return True
-    descriptions = map(describe_module, list_module_sources(job))
-    is_frozen = job.model.freeze_silo and has_weights
-    return not is_frozen and all(each.has_input_gradient for each in descriptions)
+    layer_names = [
+        layer_name
+        for layer_name, spec, _ in job.iterate_silo_layers()
+        if not isinstance(spec, DropoutSpec | GeluSpec | ReluSpec)
+    ]
+    if job.model.freeze_silo:
+        return not layer_names
+    has_embedding = name in job.data.categorical and job.data.categorical[name].embedding_dim
+    for source in list_module_sources(job):
+        description = describe_module(source)
+        if has_embedding or source.layer_name != layer_names[0]:
+            is_frozen = not description.has_input_gradient
+        else:  # The module's own weights read the column. They have an axis of the input width.
+            shapes = map(description.parameter_shapes.__getitem__, description.unused_names)
+            is_frozen = any(source.in_features in shape for shape in shapes)
+        if is_frozen:
+            return False
+    return True
 
 
 def check_unchanged_keys(job: Job, released: Words, earlier: Statistics) -> None:

@@ -28,6 +28,14 @@ class LogEncoder(nn.Linear):
     def forward(self, inputs):
         return super().forward((inputs + 10).log())
 
+class ClampedInputs(nn.Linear):
+    def forward(self, inputs):
+        return super().forward(inputs.detach().clamp(-3, 3))
+
+class DetachedWeights(FrozenEncoder):
+    def forward(self, inputs):
+        return self.head(nn.functional.linear(inputs, self.encoder.weight.detach()))
+
 def create_configured(in_features, out_features):
     with open(__file__ + ".activation") as file:
         return nn.Sequential(nn.Linear(in_features, out_features), getattr(nn, file.read())())
@@ -81,9 +89,19 @@ def test_row_for_which_a_module_gives_nan_is_invalid_in_onnx(tmp_path, source_pa
     assert session.run(["is_valid"], {"numeric": rows})[0].tolist() == [True, False]
 
 
-def test_column_before_a_detached_input_stays_untrained(tmp_path, source_path):
-    module = {"type": "torch", "factory": "frozen_encoder:FrozenEncoder", "out_features": 8}
-    job = {"data": {"categorical": {"code": {"buckets": 50, "embedding_dim": 2}}}}
+@pytest.mark.parametrize(
+    ("factory", "keys", "expected_names"),
+    [
+        ("FrozenEncoder", {"embedding_dim": 2}, ("code",)),
+        ("DetachedWeights", {}, ("code",)),
+        ("ClampedInputs", {}, ()),
+    ],
+)
+def test_column_stays_untrained_if_a_module_freezes_its_weights(
+    tmp_path, source_path, factory, keys, expected_names
+):
+    module = {"type": "torch", "factory": f"frozen_encoder:{factory}", "out_features": 8}
+    job = {"data": {"categorical": {"code": {"buckets": 50, **keys}}}}
     for name, code, warm_start in ("first", None, None), ("second", "b", "../first/run"):
         model = {"warm_start": f"{warm_start}/model.safetensors"} if warm_start else {}
         table = create_table(600).append_column("code", pa.array([code] * 600, pa.string()))
@@ -91,4 +109,4 @@ def test_column_before_a_detached_input_stays_untrained(tmp_path, source_path):
         workspace = create_workspace(tmp_path / name, job=job | changes, table=table)
         train_tensors(workspace, steps=2)
     statistics = read_model(workspace.run_directory / "model.safetensors").statistics
-    assert statistics.untrained_columns == ("code",)
+    assert statistics.untrained_columns == expected_names
