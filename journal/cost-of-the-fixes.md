@@ -63,3 +63,18 @@ before each commit.
 - A failed range check stops training until every party clears it.
 - A node with another consortium or warm-start file is refused, and so are some new jobs and data directories. The
   [changelog](../CHANGELOG.md#upgrading) lists them.
+
+## The fixes since 0c1e8b0
+
+On a quiet machine with 32 AMD EPYC cores, c826ad59 alternated with 0c1e8b0. Every digest was the reference's.
+
+```bash
+python benchmarks/main_job.py local WORK --runs 1 --seed 73 --rows 500000 --steps 200
+```
+
+| Commit | Steps per minute | Worst | Slowest 1% of commit gaps |
+|---|---|---|---|
+| 0c1e8b0 | 844, 855, 884, 919 | 844 | 91 to 108 ms |
+| c826ad59 | 851, 887, 888, 894 | 851 | 99 to 121 ms |
+
+The rates are equal within the noise. One machine never used narrow sums, so this omits the cost of their removal, which has not been timed between hosts.

@@ -3,9 +3,10 @@
 import pytest
 
 from duotrain.agent.approver import Approver
+from duotrain.agent.assessment import Assessment
 from duotrain.agent.executor import Executor
 from duotrain.agent.run_files import RunnerResult, get_run_files, write_json_file
-from duotrain.agent.statements import Amendment, Assignment
+from duotrain.agent.statements import Amendment, Assignment, Outcome
 from support.agent_harness import ALPHA, BETA, GAMMA
 from support.agent_statements import PARTIES, publish_approvals, publish_statement, submit_run
 
@@ -34,3 +35,23 @@ def test_remaining_parties_amend_a_run_after_a_bank_has_left(files, store):
     amendment = Amendment(party=ALPHA, run_id=run_id, release_step=10)
     publish_approvals(files, store, run_id, publish_statement(files, store, amendment))
     assert store.index.find_run(run_id).table.release_step == 10
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a bank has one outcome per revision")
+def test_fetch_starts_replica_one_after_replica_zero_has_reported(files, store):
+    run_id = submit_run(files, store, dataset="january")
+    publish_approvals(files, store, run_id, run_id)
+    fetch_id = publish_statement(files, store, Amendment(party=ALPHA, run_id=run_id))
+    publish_approvals(files, store, run_id, fetch_id)
+    assignment = Assignment(party="north", run_id=run_id, revision=1, slot=0, sequence=1)
+    publish_statement(files, store, assignment)
+    for name, revision in ("north", 0), ("south", 0), (ALPHA, 1):
+        outcome = Outcome(party=name, run_id=run_id, revision=revision, state="finished")
+        publish_statement(files, store, outcome)
+    settings, started_ids = files.load_settings(ALPHA, replica=1), []
+    approver = Approver(settings, store)
+    approver._assessments[run_id] = Assessment(), 0.0
+    executor = Executor(settings, store, approver)
+    executor._start_runner = lambda run, *_: started_ids.append(run.id)
+    executor.reconcile_runners()
+    assert started_ids == [run_id]

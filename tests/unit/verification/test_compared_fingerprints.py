@@ -24,3 +24,14 @@ def test_earlier_fingerprints_are_compared_if_the_file_has_them(
     stored = dataclasses.replace(replayed, statistics=statistics)
     difference = Outputs(stored, {}, False).describe_difference(Outputs(replayed, {}, False))
     assert ("fingerprint" in (difference or "")) == is_compared
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a converted file has other forms")
+def test_altered_cell_forms_fail_a_verification(tmp_path):
+    job = {"data": {"categorical": {"merchant": {"buckets": 8}}}}
+    workspace = create_workspace(tmp_path, job=job)
+    api.train_reference(workspace.job_path, workspace.data_directory, tmp_path / "output")
+    replayed = read_model(tmp_path / "output" / "model.safetensors")
+    statistics = dataclasses.replace(replayed.statistics, column_forms=(("merchant", "date"),))
+    stored = dataclasses.replace(replayed, statistics=statistics)
+    assert Outputs(stored, {}, False).describe_difference(Outputs(replayed, {}, False))
