@@ -32,8 +32,17 @@ METADATA_TYPES = {
 }
 
 
+class DeferredPlan(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
+    """An entry of release 0.3.0 has no `setup_hash`."""
+
+    step: int
+    debts: list[int]
+    counts: list[int]
+    setup_hash: Annotated[bytes, msgspec.Meta(max_length=32)] = b""
+
+
 CHECKED_FILE_TYPES = {
-    "deferred-plans.v1": list[tuple[int, list[int], list[int], Digest]],
+    "deferred-plans.v1": list[DeferredPlan],
     "pending-nodes.v1": list[tuple[Name, int]],
     "owner.v1": dict[
         Literal[

@@ -171,7 +171,7 @@ def read_deferred_plans(state_directory):
     try:
         content = (state_directory / name).read_bytes()
         entries = formats.decode_checked(content, formats.CHECKED_FILE_TYPES[name])
-        return [entry[:3] for entry in entries]
+        return [(entry.step, entry.debts, entry.counts) for entry in entries]
     except (OSError, msgspec.DecodeError):
         return None
 
