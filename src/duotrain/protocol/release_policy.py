@@ -21,6 +21,7 @@ from duotrain.training.release_bound import (
     count_release_minimum,
     describe_shortfall,
     get_earliest_end_step,
+    list_early_stop_steps,
     list_model_bounds,
 )
 from duotrain.training.schedule import ChainHead, Kind, get_next_kind
@@ -101,6 +102,7 @@ def check_gradient_sharing(
         _check_intermediate_validation(model.job, allows_intermediate_validation)
     elif not allows_intermediate_validation:
         _check_fraction_resolution(model.job.data.validation_fraction)
+    _check_early_stops(model.job)
     check_job_size(model.job, model.job.training.steps)
 
 
@@ -131,13 +133,16 @@ def _check_intermediate_validation(job: Job, is_allowed: bool) -> None:
             "a bank that chooses its validation rows can compute the intermediate weights; remove "
             f"validation.interval, or pass {VALIDATION_OPTION} if this bank accepts it"
         )
-    step = get_earliest_end_step(job)
-    if step < job.training.steps and (shortfall := describe_shortfall(job, step, None)):
-        raise ConfigError(
-            f"early stopping could release the model of step {step}, but {shortfall}; raise "
-            "validation.interval or validation.early_stopping.patience, or pass "
-            f"{SHARING_OPTION} if this bank accepts it"
-        )
+
+
+def _check_early_stops(job: Job) -> None:
+    for step in list_early_stop_steps(job, job.training.steps):
+        if shortfall := describe_shortfall(job, step, None):
+            raise ConfigError(
+                f"early stopping could release the model of step {step}, but {shortfall}; raise "
+                "validation.interval or validation.early_stopping.patience, or pass "
+                f"{SHARING_OPTION} if this bank accepts it"
+            )
 
 
 def check_job_size(job: Job, step: int, training_row_count: int | None = None) -> None:
@@ -192,6 +197,19 @@ def check_setup_minimums(
             f"the other banks: it needs about {math.ceil(minimum):,} training rows {classes}, "
             f"without those of any one bank; {remedy}"
         )
+
+
+def check_training_minimums(
+    terms: "RunTerms", totals: WeightTotals | None, comparison: ClassComparison | None, name: str
+) -> None:
+    """Raise RunHalted if training could end at a step whose release the bank `name` refuses."""
+    job, run, row_count = terms
+    last_step = run.release_step or job.training.steps
+    stop_steps = list_early_stop_steps(job, last_step)
+    for step in job.training.steps, *stop_steps:
+        check_minimums(job, step, row_count, [name])
+    for step in *stop_steps, last_step:
+        check_setup_minimums(terms, step, totals, comparison)
 
 
 def check_steps_option(job: Job, run: RunTable, stop_step: int | None) -> None:

@@ -70,7 +70,6 @@ from duotrain.training.programs import (
     find_dealer_input,
     list_parameter_tasks,
 )
-from duotrain.training.release_bound import get_earliest_end_step
 from duotrain.training.row_memory import plan_chunks
 from duotrain.training.silo_rows.silo_data import SiloData
 
@@ -454,11 +453,11 @@ class SiloAttempt:
         elif is_model_release:
             check_release_step(job, run, attempt.step, names, state.has_stopped)
         check_lost_release(job, run, attempt.kind, attempt.step, names)
-        step = attempt.step if is_model_release else job.training.steps
-        check_minimums(job, step, row_count, names)
-        if not is_model_release:  # Training toward a release that would be refused is useless.
-            step = min(run.release_step or step, get_earliest_end_step(job))
-        check_setup_minimums(terms, step, *setup)
+        if is_model_release:
+            check_minimums(job, attempt.step, row_count, names)
+            check_setup_minimums(terms, attempt.step, *setup)
+        else:
+            follower.check_minimums(terms, options.identity.name)
 
     def _get_term(self, name: Sum) -> Words:
         context, kind = self._context, self.attempt.kind

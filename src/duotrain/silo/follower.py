@@ -15,7 +15,13 @@ from duotrain.commit.record import (
 from duotrain.commit.silo_head import SiloHeadStore
 from duotrain.errors import DiskFullError, HaltError
 from duotrain.protocol import messages
-from duotrain.protocol.release_policy import Ancestors, compute_inputs_hash, is_release
+from duotrain.protocol.release_policy import (
+    Ancestors,
+    RunTerms,
+    check_training_minimums,
+    compute_inputs_hash,
+    is_release,
+)
 from duotrain.protocol.sharing import draw_released_mask
 from duotrain.ring.lazy_words import LazyWords
 from duotrain.ring.prg import Seed
@@ -47,6 +53,7 @@ class SiloFollower:
         self.setup_attempt = self.setup_sum = self._inputs_hash = b""
         self._weight_record: Record | None = None  # The newest applied step or checkpoint.
         self._is_in_sequence = False
+        self._accepted_counts: object = None
         self._model = model
         self._storage_key = options.identity.storage_key
         self._verified_checkpoints = model.create_rotation()
@@ -79,6 +86,13 @@ class SiloFollower:
         parent_hash = compute_record_hash(self.record) if self.record else EMPTY_CHAIN_HASH
         is_validated = self.state.is_release_validated
         return Ancestors(self.setup_attempt, self.state.step, step_hash, parent_hash, is_validated)
+
+    def check_minimums(self, terms: RunTerms, name: str) -> None:
+        """Apply `check_training_minimums` once for each row count and result of the setup."""
+        setup = self.state.weight_totals, self.state.class_comparison
+        if self._accepted_counts != (counts := (terms.training_row_count, setup)):
+            check_training_minimums(terms, *setup, name)
+            self._accepted_counts = counts
 
     def _describe_release(self, record: Record) -> messages.ModelExport:
         """Call after `state` has applied the record, which is an export or its validation."""

@@ -34,6 +34,8 @@ MAX_ROW_UPDATE = 0.25
 
 _ROWS_PER_INPUT = 4
 _SEGMENT_COUNT = 512
+_STEP_RESOLUTION = 16
+"""Validations within about 1/16 of their step share one bound, which takes 3 ms."""
 
 
 class ModelBound(NamedTuple):
@@ -56,8 +58,9 @@ def list_model_bounds(job: Job, step: int, training_row_count: int | None) -> li
 
     training_row_count is the total of all banks, or None if it is unknown.
     """
-    first_step = min(step, job.validation.interval or step) if job.validation.release_best else step
-    steps = [first_step << shift for shift in range((step // max(1, first_step)).bit_length())]
+    if get_earliest_end_step(job) <= step < job.training.steps and _is_validated(job, step):
+        step = _list_validation_steps(job, step)[-1]  # The banks checked it before training.
+    steps = _list_validation_steps(job, step) if job.validation.release_best else []
     return [_compute_bound(job, item, training_row_count) for item in sorted({*steps, step} - {0})]
 
 
@@ -123,6 +126,34 @@ def get_earliest_end_step(job: Job) -> int:
     return min((stopping.patience + 1) * interval, job.training.steps)  # The first one improves.
 
 
+def list_early_stop_steps(job: Job, last_step: int) -> list[int]:
+    """Return steps whose bounds, with those of last_step, cover every early stop before it."""
+    first_step = get_earliest_end_step(job)
+    steps = [step for step in _list_validation_steps(job, last_step - 1) if step >= first_step]
+    return steps[:1] if job.validation.release_best else steps
+
+
+def _is_validated(job: Job, step: int) -> bool:
+    return job.validation.interval is not None and step % job.validation.interval == 0
+
+
+def _list_validation_steps(job: Job, last_step: int) -> list[int]:
+    """Return the steps up to last_step whose bounds represent those of all validations.
+
+    The effective steps are not monotonic: with weight decay, they fall until the warm-up ends.
+    """
+    if (interval := job.validation.interval) is None:
+        return []
+    warmup_end = job.training.schedule.warmup_steps - job.training.get_total_step(0)
+    counts = {get_earliest_end_step(job) // interval, warmup_end // interval}
+    counts.add(warmup_end // interval + 1)
+    count = 1
+    while count * interval <= last_step:
+        counts.add(count)
+        count += max(1, count // _STEP_RESOLUTION)
+    return sorted(count * interval for count in counts if 0 < count * interval <= last_step)
+
+
 def count_release_minimum(job: Job, step: int, training_row_count: int) -> float:
     """Return the largest `min_class_row_count` of a release at step."""
     bounds = list_model_bounds(job, step, training_row_count)
@@ -131,7 +162,7 @@ def count_release_minimum(job: Job, step: int, training_row_count: int) -> float
 
 def count_job_minimum(job: Job, training_row_count: int) -> float:
     """Like `count_release_minimum`, for the steps at which the job itself ends."""
-    steps = get_earliest_end_step(job), job.training.steps
+    steps = *list_early_stop_steps(job, job.training.steps), job.training.steps
     return max(count_release_minimum(job, step, training_row_count) for step in steps)
 
 
@@ -153,7 +184,7 @@ def _compute_bound(job: Job, step: int, training_row_count: int | None) -> Model
     )
 
 
-@functools.lru_cache(maxsize=64)
+@functools.lru_cache(maxsize=1024)
 def count_effective_steps(training: TrainingSpec, step: int) -> float:
     """Return `ModelBound.effective_step_count`, which is at least 1.
 

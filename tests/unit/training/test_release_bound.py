@@ -12,8 +12,14 @@ from duotrain.errors import ConfigError
 from duotrain.mpc.plain import PlainEngine, run_immediately
 from duotrain.nn.optimizers.silo import SiloOptimizer
 from duotrain.protocol.failures import RunHalted
-from duotrain.protocol.release_policy import RunTerms, check_gradient_sharing, check_setup_minimums
+from duotrain.protocol.release_policy import (
+    RunTerms,
+    check_gradient_sharing,
+    check_setup_minimums,
+    check_training_minimums,
+)
 from duotrain.training.class_minimums import (
+    ClassComparison,
     compare_class_counts,
     count_comparison_words,
     create_comparison_term,
@@ -23,6 +29,7 @@ from duotrain.training.model import SplitModel
 from duotrain.training.release_bound import (
     count_effective_steps,
     count_job_minimum,
+    count_release_minimum,
     describe_shortfall,
 )
 
@@ -117,6 +124,41 @@ def test_units_that_may_start_inactive_need_consent(hidden_widths):
     for setting, job in jobs.items():
         assert (setting in (describe_shortfall(job, 1000, ROW_COUNT) or "")) == bool(hidden_widths)
         assert describe_shortfall(job, 0, ROW_COUNT) is None
+
+
+def create_warmup_job(weight_decay, warmup_steps, **validation):
+    return create_job(
+        data={"validation_fraction": 0.1},
+        validation=validation,
+        steps=6000,
+        optimizer={"type": "adamw", "lr": 0.01, "weight_decay": weight_decay},
+        schedule={"type": "cosine", "warmup_steps": warmup_steps},
+    )
+
+
+@pytest.mark.parametrize(
+    ("warmup_steps", "validation"),
+    [
+        (1500, {"interval": 500, "early_stopping": {"patience": 1}}),
+        (1500, {"interval": 10, "early_stopping": {"patience": 99}}),
+        (3000, {"interval": 1000, "release_best": "loss"}),
+    ],
+)
+def test_validation_at_the_end_of_the_warmup_needs_the_effective_steps(warmup_steps, validation):
+    job = create_warmup_job(0.5, warmup_steps, **validation)
+    with pytest.raises(ConfigError, match="effective step"):
+        check_gradient_sharing(SplitModel(job), False, True)
+    job = create_warmup_job(0.3, warmup_steps, **validation)
+    check_gradient_sharing(SplitModel(job), False, True)
+
+
+def test_accepted_job_can_release_every_early_stop():
+    job = create_warmup_job(0.3, 1500, interval=50, early_stopping={"patience": 19})
+    terms, steps = RunTerms(job, RunTable(), 400_000), range(1000, 6001, 50)
+    check_training_minimums(terms, None, ClassComparison(1, True), "bank")
+    assert not any(describe_shortfall(job, step, 400_000) for step in steps)
+    minimums = [count_release_minimum(job, step, 400_000) for step in steps]
+    assert count_job_minimum(job, 400_000) == max(minimums) > max(minimums[0], minimums[-1])
 
 
 def test_large_update_by_one_row_needs_consent():
