@@ -179,7 +179,7 @@ def check_setup_minimums(
     remedy = f"use more steps or rows, or have every bank connect with {SHARING_OPTION}"
     significant_count = totals.count_significant_rows(bounds[0].row_count) if totals else None
     if significant_count is not None and (
-        shortfall := describe_shortfall(job, step, significant_count)
+        shortfall := describe_shortfall(job, step, row_count, significant_count)
     ):
         raise RunHalted(
             f"without the rows whose data.weight is below {get_min_weight(job):g}, {shortfall}, "

@@ -64,10 +64,17 @@ def list_model_bounds(job: Job, step: int, training_row_count: int | None) -> li
     return [_compute_bound(job, item, training_row_count) for item in sorted({*steps, step} - {0})]
 
 
-def describe_shortfall(job: Job, step: int, training_row_count: int | None) -> str | None:
-    """Return why the public values put a release at step below the minimums, or None."""
+def describe_shortfall(
+    job: Job, step: int, training_row_count: int | None, max_row_count: int | None = None
+) -> str | None:
+    """Return why the public values put a release at step below the minimums, or None.
+
+    max_row_count limits the distinct rows that count for each model.
+    """
     min_effective_count = MIN_STEP_COUNT / MAX_STEP_SHARE_FACTOR
     for bound in list_model_bounds(job, step, training_row_count):
+        if max_row_count is not None:
+            bound = bound._replace(row_count=min(bound.row_count, max_row_count))
         subject = "a model"
         if bound.step < step:
             ordinal = "the first" if bound.step == job.validation.interval else "a later"

@@ -8,6 +8,7 @@ from duotrain.config.job_file import parse_job
 from duotrain.config.run_rules import RunRules
 from duotrain.config.run_table import RunTable
 from duotrain.data.input_summary import InputSummary
+from duotrain.data.weight_totals import WeightTotals
 from duotrain.errors import ConfigError
 from duotrain.mpc.plain import PlainEngine, run_immediately
 from duotrain.nn.optimizers.silo import SiloOptimizer
@@ -247,6 +248,17 @@ def test_early_release_needs_the_rows_in_its_own_steps():
         check_setup_minimums(terms, step, None, comparison)
     with pytest.raises(RunHalted, match=r"3,000 step.*about 667 training rows of each class"):
         check_setup_minimums(terms, 3000, None, comparison)
+
+
+def test_continued_run_counts_its_significant_rows_once():
+    job = create_job(data={"weight": "w"}, batch_size=128)
+    training = msgspec.structs.replace(job.training, step_offset=1500)
+    model = msgspec.structs.replace(job.model, warm_start="continuation.safetensors")
+    job = msgspec.structs.replace(job, training=training, model=model)
+    terms = RunTerms(job, RunTable(), 400_000)
+    check_setup_minimums(terms, 1000, WeightTotals(400_000, 400_000), None)
+    with pytest.raises(RunHalted, match="at most 96,000 distinct rows"):
+        check_setup_minimums(terms, 1000, WeightTotals(400_000, 300_000), None)
 
 
 def test_held_out_rows_count_only_for_the_histogram():
