@@ -8,6 +8,8 @@ from duotrain.config.job_file import parse_job
 from duotrain.config.run_rules import RunRules
 from duotrain.config.run_table import RunTable
 from duotrain.data.input_summary import InputSummary
+from duotrain.data.synthetic.generator import divide_rows
+from duotrain.data.synthetic.profiles import PROFILES, format_job
 from duotrain.data.weight_totals import WeightTotals
 from duotrain.errors import ConfigError
 from duotrain.mpc.plain import PlainEngine, run_immediately
@@ -300,6 +302,14 @@ def test_recommended_job_needs_no_consent(row_count, positive_counts):
     check_gradient_sharing(SplitModel(job), False)
     comparison = compare_counts(job, positive_counts, row_count)
     check_setup_minimums(RunTerms(job, RunTable(), row_count), 8000, None, comparison)
+
+
+def test_private_profile_needs_no_consent_with_the_default_size():
+    profile, row_counts = PROFILES["private"], divide_rows(14, 2_000_000)
+    job = parse_job(format_job("private", profile, 7, profile.steps))
+    check_gradient_sharing(SplitModel(job), False)
+    positive_count = profile.fraud_rate * (row_counts.sum() - row_counts.max())
+    assert positive_count > 1.25 * count_job_minimum(job, 2_000_000)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the counts include duplicates")

@@ -52,7 +52,9 @@ PROFILES = {
     "fraud-team": Profile(
         64, (256, 512), (128,), optimizer='{ type = "adam", lr = 0.001 }', has_raw_columns=True
     ),
-    "private": Profile(64, (), (128,), optimizer='{ type = "adam", lr = 0.001 }', bin_count=7),
+    "private": Profile(
+        64, (), (128,), optimizer='{ type = "adam", lr = 0.001 }', fraud_rate=0.003, bin_count=7
+    ),
 }
 PROFILES["wide"] = replace(PROFILES["fraud-team"], merchant_bucket_count=125_000, max_grad_norm=1.0)
 PROFILES["large-table"] = replace(
