@@ -81,9 +81,16 @@ def _list_disclosures(model: SplitModel) -> list[str]:
 
 
 def check_gradient_sharing(
-    model: SplitModel, is_allowed: bool, allows_intermediate_validation: bool = False
+    model: SplitModel,
+    is_allowed: bool,
+    allows_intermediate_validation: bool = False,
+    has_begun: bool = False,
 ) -> None:
-    """Raise ConfigError if the job needs a consent that this bank has not given."""
+    """Raise ConfigError if the job needs a consent that this bank has not given.
+
+    With has_begun, only the attempts apply the minimums that 0.3.0 lacked, because that release
+    may have exported the model without consent.
+    """
     if is_allowed:
         return
     if disclosures := _list_disclosures(model):
@@ -102,6 +109,9 @@ def check_gradient_sharing(
         _check_intermediate_validation(model.job, allows_intermediate_validation)
     elif not allows_intermediate_validation:
         _check_fraction_resolution(model.job.data.validation_fraction)
+    first_bounds = list_model_bounds(model.job, get_earliest_end_step(model.job), None)
+    if has_begun and not any(bound.is_too_small() for bound in first_bounds):
+        return
     _check_early_stops(model.job)
     check_job_size(model.job, model.job.training.steps)
 

@@ -116,7 +116,10 @@ class Silo:
         self._process_count = process_count
         model = options.create_model()
         check_gradient_sharing(
-            model, options.allows_gradient_sharing, options.allows_intermediate_validation
+            model,
+            options.allows_gradient_sharing,
+            options.allows_intermediate_validation,
+            has_begun=heads.head is not None,
         )
         self._data = open_silo_data(settings)
         follower = SiloFollower(model, heads, options)

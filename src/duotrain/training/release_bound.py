@@ -52,6 +52,9 @@ class ModelBound(NamedTuple):
     row_count: int
     min_class_row_count: float
 
+    def is_too_small(self) -> bool:
+        return self.step < MIN_STEP_COUNT or self.row_count < MIN_ROW_COUNT
+
 
 def list_model_bounds(job: Job, step: int, training_row_count: int | None) -> list[ModelBound]:
     """Return the bounds of the models that a release at step can give. That of step 0 is public.
@@ -80,7 +83,7 @@ def describe_shortfall(
             ordinal = "the first" if bound.step == job.validation.interval else "a later"
             subject = f"with validation.release_best, {ordinal} validation's model"
         subject += f" of {bound.step:,} step(s)"
-        if bound.step < MIN_STEP_COUNT or bound.row_count < MIN_ROW_COUNT:
+        if bound.is_too_small():
             return (
                 f"{subject} and at most {bound.row_count:,} distinct rows is below the "
                 f"minimum of {MIN_STEP_COUNT:,} steps and {MIN_ROW_COUNT:,} rows"

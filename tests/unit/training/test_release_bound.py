@@ -263,6 +263,15 @@ def test_continued_run_counts_its_significant_rows_once():
         check_setup_minimums(terms, 1000, WeightTotals(400_000, 300_000), None)
 
 
+def test_bank_of_a_begun_run_can_connect_for_its_model_but_not_train():
+    job = create_job(optimizer={"type": "adam", "lr": 0.001, "weight_decay": 1e-5})
+    check_gradient_sharing(SplitModel(job), False, has_begun=True)
+    with pytest.raises(RunHalted, match="effective step"):
+        check_training_minimums(RunTerms(job, RunTable(), ROW_COUNT), None, None, "bank")
+    with pytest.raises(ConfigError, match="999 step"):
+        check_gradient_sharing(SplitModel(create_job(steps=999)), False, has_begun=True)
+
+
 def test_held_out_rows_count_only_for_the_histogram():
     job, labels = create_job(), np.repeat([1, 0], [250, 30_000])
     summary = summarize_rows(job, labels, is_held_out=labels > 0)
