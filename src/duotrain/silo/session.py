@@ -19,6 +19,7 @@ from duotrain.net.liveness import SILO_PING_LIMITS
 from duotrain.protocol import messages
 from duotrain.protocol.failures import ProtocolViolation
 from duotrain.protocol.plan_compression import PlanDeriver, PlanExpander
+from duotrain.protocol.release_policy import RunTerms
 from duotrain.ring.lazy_words import LazyWords
 from duotrain.ring.prg import Seed
 from duotrain.ring.types import Words
@@ -155,6 +156,18 @@ class SiloSession:
                 node.monitor.record_head(head.index)
             attempts.close_applied(record)
             node.changes.notify()
+            if record.kind == "setup":
+                self._check_setup(context)
+
+    def _check_setup(self, context: SiloContext) -> None:
+        """Once one bank has refused the setup's results, no attempt reaches the others."""
+        options, follower = self._node.options, self._node.follower
+        run, head = options.consortium.run, follower.heads.head
+        has_model = follower.replay.export_index or follower.releases.release
+        has_steps = follower.replay.checkpoint_index or (head and head.step)
+        if not (options.allows_gradient_sharing or has_model or has_steps or run.release_step == 0):
+            terms = RunTerms(options.job, run, context.layout.stream.training_row_count)
+            follower.check_minimums(terms, options.identity.name)
 
     def _compute_warm_start_tag(self, first_key: Seed, second_key: Seed) -> bytes:
         if self._node.options.job.model.warm_start is None:

@@ -13,6 +13,7 @@ from support.release_harness import (
     expect_halt,
     list_steps,
     release_model,
+    start_until_step,
     train_until_step,
 )
 
@@ -28,6 +29,18 @@ def test_too_few_rows_of_a_class_need_every_consent(tmp_path):
         assert list_steps(run, "step") == []
         run.nodes[REFUSING_NAME].flags[CONSENT_FLAG] = True
         assert release_model(run, None)["model_digest"] == run.workspace.compute_reference_digest()
+
+
+def test_every_bank_without_consent_reports_the_class_minimum(tmp_path):
+    job = {"model": {"silo": []}, "training": {"steps": 12}}
+    with create_run(create_workspace(tmp_path, (200,) * 4, job)) as run:
+        run.control.set_release_minimums(class_row_count=1000)
+        names = [f"bank-{index:03}" for index in range(4)]
+        for name in names:
+            run.nodes[name].flags[CONSENT_FLAG] = None
+        start_until_step(run, None)
+        for line in run.expect_failures(*names):
+            assert "training rows of each class" in line
 
 
 @pytest.mark.parametrize(
