@@ -172,7 +172,8 @@ def run_trial(seed: int, data: dict, rows: Rows, max_cost: float, margin: float)
     settings, step, row_count, count = draw_release(generator, data, limits, margin)
     job = parse_settings(settings)
     initial = FloatModel(job).layout.create_initial_weights(job.seed)
-    if is_warm := generator.random() < 0.25:
+    # A warm start of a model with hidden layers needs consent.
+    if is_warm := generator.random() < 0.25 and len(job.model.server) == 1:
         training = {"batch_size": 256, "steps": 600, "optimizer": {"type": "adam", "lr": 0.003}}
         batches = draw_batches(generator, np.append(warm_positives, warm_negatives), 600, 256)
         warm_job = parse_settings(settings | {"training": training})

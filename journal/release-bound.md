@@ -79,3 +79,5 @@ row's bin is a membership test with an AUC of 0.99 for 3 rows, 0.79 for 100 and 
 
 The tests are a lower bound: none trains shadow models. The counts include duplicate rows, a row that is alone in its category or bin has weights of its
 own, and the passes of earlier runs do not count. A run that 0.3.0 began has no class counts, so only the public part of the bound applies to it.
+
+The measurements above include warm starts of models with hidden layers. Since 7e825f26 those need consent, and the search no longer draws them.
