@@ -10,7 +10,9 @@ from msgspec.structs import replace
 from duotrain.commit.record import encode_record, hash_encoded_record
 from duotrain.commit.replication.copier import ChainWriter
 from duotrain.coordinator.final_plan import FINAL_PLAN_FILE_NAME
+from duotrain.coordinator.standby.log_follower import LogFollower
 from duotrain.coordinator.standby.log_sender import LogSender
+from duotrain.errors import DiskFullError
 from duotrain.runtime.failed_checks import FAILED_CHECK_FILE_NAME
 from duotrain.runtime.run_state_file import RunStateFile
 from simulation.deferral_schedules import hold_commits
@@ -210,3 +212,39 @@ def test_second_copy_of_a_standby_is_refused():
         assert not [line for line in run.world.trace if "lose_replica" in line]
         run.lose_node("helper")
         run.advance_by(3)
+
+
+@each_server
+@pytest.mark.parametrize("is_full_at_start", [True, False])
+def test_coordinator_with_a_full_disk_leaves_its_standby_a_candidate(name, is_full_at_start):
+    """Its chain is as long as the standby's, so it would lead their link."""
+    with start_run(standby_names=(name,)) as run:
+        stop_training(run)
+        for node_name in run.nodes:
+            run.lose_node(node_name, "kill")
+        free_space = run.lose_node(name, "full disk")
+        if not is_full_at_start:
+            free_space()
+        run.restart_node(name)
+        run.run_for(0.5)
+        run.lose_node(name, "full disk")
+        run.restart_node(f"{name}.1")
+        run.run_for(2)
+        for node_name in [key for key in run.nodes if key not in (name, f"{name}.1")]:
+            run.restart_node(node_name)
+        run.advance_by(3)
+        free_space()
+        run.wait_for_standbys(name)
+
+
+def test_active_coordinator_exits_although_its_standby_never_has_space_for_the_copy():
+    async def fail_batch(*_):
+        await asyncio.sleep(5)
+        raise DiskFullError("The disk is full.")
+
+    with start_run(step_count=12, standby_names=("helper",)) as run:
+        run.lose_node("helper.1", "kill")
+        run.advance_by(3)
+        with mock.patch.object(LogFollower, "_store_batch", fail_batch):
+            run.restart_node("helper.1")
+            run.wait_until(lambda: run.nodes["helper"].has_finished, 120)

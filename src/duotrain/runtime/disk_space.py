@@ -1,15 +1,33 @@
 """Waiting for free disk space, which an operator can provide without a restart."""
 
 import asyncio
+import os
 from collections.abc import Awaitable, Callable
+from pathlib import Path
 from typing import TypeVar
 
 from duotrain.errors import DiskFullError
 from duotrain.monitoring.monitor import Monitor
+from duotrain.storage.atomic_file import PRIVATE_MODE
+from duotrain.storage.state_directory import translate_os_errors
 
 DISK_RETRY_SECONDS = 1.0
+PROBE_FILE_NAME = "space-probe.tmp"
+PROBE_SIZE_BYTES = 2**16
 
 Result = TypeVar("Result")
+
+
+def probe_disk_space(state_directory: Path) -> None:
+    """Raise DiskFullError unless PROBE_SIZE_BYTES fit in a new file. This calls no fsync."""
+    path = state_directory / PROBE_FILE_NAME
+    with translate_os_errors(path):
+        try:
+            descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, PRIVATE_MODE)
+            with os.fdopen(descriptor, "wb") as file:
+                file.write(os.urandom(PROBE_SIZE_BYTES))  # A compressed disk stores no zeros.
+        finally:
+            path.unlink(missing_ok=True)
 
 
 def _record_wait_event(monitor: Monitor, error: DiskFullError) -> None:

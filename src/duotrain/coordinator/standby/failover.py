@@ -37,6 +37,7 @@ from duotrain.net.endpoint import Endpoint
 from duotrain.protocol import standby_messages as standby
 from duotrain.protocol.failures import RunHalted
 from duotrain.protocol.standby_messages import CoordinatorRole, RunOutcome
+from duotrain.runtime.disk_space import probe_disk_space, retry_write_periodically
 from duotrain.runtime.options import NodeOptions
 from duotrain.runtime.run_end import wait_until_idle
 from duotrain.runtime.run_state_file import RunStateFile
@@ -115,16 +116,22 @@ class Failover:
         )
         self._has_new_votes = asyncio.Event()
         self._takeover_record_count = 0
+        self._needs_disk_probe = False
+        """A write has found the disk full, and no probe has succeeded since."""
         if not ledger.record_count:
             set_standby_marker(options.state_directory, True)
         self._apply_terms()
 
     async def run(self) -> None:
         """Return when the coordinator may exit."""
+        try:
+            await self._probe_disk()
+        except DiskFullError as error:
+            self._record_full_disk(error)
         await listen_as_coordinator(self._options, self._endpoint, self._accept_connection)
         loops = self._run_roles(), self._run_links(), self._poll_link(), self._count_votes()
         try:
-            await run_first(*loops)
+            await run_first(*loops, retry_write_periodically(self._monitor, self._retry_probe))
         finally:
             self._ledger.close_session()
 
@@ -179,15 +186,18 @@ class Failover:
             self._send_finish(None if self._sender.is_stored() else INCOMPLETE_COPY_REASON)
 
     async def _complete_copy(self) -> None:
-        """Wait for a standby that is catching up, unless it makes no progress for --linger."""
-        sender = self._sender
+        """Wait for a standby that is catching up, unless it makes no progress for --linger.
+
+        A later link is no progress: a standby whose disk is too small reconnects without end.
+        """
+        sender, link = self._sender, self._link
         await sender.flush_state()
         if not sender.is_stored():
             self._monitor.set_state("finishing", [self._server.name], "the standby is catching up")
         await run_first(
             self._changes.wait_until(sender.is_stored),
             wait_until_idle(
-                lambda: self._terms.is_linked and not sender.is_blocked,
+                lambda: self._link is link and self._terms.is_linked and not sender.is_blocked,
                 self._options.linger_seconds,
             ),
         )
@@ -212,7 +222,19 @@ class Failover:
         is_full = not isinstance(self._role, LogFollower) and self._role.is_disk_full
         blocked_seconds = self._ledger.writes.get_oldest_seconds()
         is_blocked = blocked_seconds >= self._monitor.get_overdue_threshold()
-        return not (is_full or is_blocked or self._timer.has_recent_disk_fault())
+        has_disk_fault = self._needs_disk_probe or self._timer.has_recent_disk_fault()
+        return not (is_full or is_blocked or has_disk_fault)
+
+    async def _probe_disk(self) -> None:
+        """A coordinator that wins a link or an election, and then cannot store its term, has
+        disqualified the other one."""
+        probe = functools.partial(probe_disk_space, self._options.state_directory)
+        await self._ledger.writes.submit(self._term_pool, probe)
+        self._needs_disk_probe = False
+
+    async def _retry_probe(self) -> None:
+        if self._needs_disk_probe:
+            await self._probe_disk()
 
     def _handle_vote(self, silo_index: int, vote: standby.Vote) -> None:
         self._terms.record_vote(silo_index, vote)
@@ -268,6 +290,7 @@ class Failover:
 
     def _record_full_disk(self, error: DiskFullError) -> None:
         self._timer.record_disk_fault()
+        self._needs_disk_probe = True
         self._monitor.record_event("recovery", action="wait_for_disk_space", detail=str(error))
 
     def _apply_terms(self) -> None:
@@ -338,6 +361,7 @@ class Failover:
             self._monitor.record_event("recovery", action="lose_replica", detail=detail)
 
     async def _serve_link(self, link: ReplicaLink) -> None:
+        await self._probe_disk()
         async with self._term_lock:
             other = await self._begin_link(link)
         if other is None:

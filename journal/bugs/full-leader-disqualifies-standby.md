@@ -1,0 +1,14 @@
+# A coordinator with a full disk disqualified its standby
+
+**Found by.** The independent `election-fixes` test.
+
+**Symptom.** Every node restarted while replica 0's disk was full. Training waited for an operator, although replica 1 was current and had space.
+
+**Cause.** A coordinator knew of a full disk only after a failed write. It led the link, the follower durably stopped being a candidate, and the leader then could not store its term.
+
+**Fix.** A coordinator writes a probe file of 64 KiB at its start and before each link. After any full disk, it forms no link and asks for no votes until a probe succeeds.
+The election's rules are unchanged, because a refused link equals a lost connection. A disk that fills between the probe and the standby's admission still causes the wait, as any loss of the leader does then.
+
+**Cost.** One write without fsync per link, not timed. A takeover has none.
+
+**Test.** `test_coordinator_with_a_full_disk_leaves_its_standby_a_candidate`.
