@@ -124,14 +124,10 @@ class Failover:
 
     async def run(self) -> None:
         """Return when the coordinator may exit."""
-        try:
-            await self._probe_disk()
-        except DiskFullError as error:
-            self._record_full_disk(error)
         await listen_as_coordinator(self._options, self._endpoint, self._accept_connection)
         loops = self._run_roles(), self._run_links(), self._poll_link(), self._count_votes()
         try:
-            await run_first(*loops, retry_write_periodically(self._monitor, self._retry_probe))
+            await run_first(*loops, self._run_disk_probes())
         finally:
             self._ledger.close_session()
 
@@ -231,6 +227,13 @@ class Failover:
         probe = functools.partial(probe_disk_space, self._options.state_directory)
         await self._ledger.writes.submit(self._term_pool, probe)
         self._needs_disk_probe = False
+
+    async def _run_disk_probes(self) -> None:
+        try:
+            await self._probe_disk()
+        except DiskFullError as error:
+            self._record_full_disk(error)
+        await retry_write_periodically(self._monitor, self._retry_probe)
 
     async def _retry_probe(self) -> None:
         if self._needs_disk_probe:
@@ -361,7 +364,6 @@ class Failover:
             self._monitor.record_event("recovery", action="lose_replica", detail=detail)
 
     async def _serve_link(self, link: ReplicaLink) -> None:
-        await self._probe_disk()
         async with self._term_lock:
             other = await self._begin_link(link)
         if other is None:
@@ -377,7 +379,7 @@ class Failover:
     async def _begin_link(self, link: ReplicaLink) -> standby.ReplicaState | None:
         """Enter a common term and return the other's state, unless the chains have diverged."""
         own = self._terms.create_state(self._get_position())
-        other, action = await self._connector.compare_replicas(link, own)
+        other, action = await self._connector.compare_replicas(link, own, self._probe_disk)
         if action == "refuse":
             return None
         term = create_link_term(own, other, is_leader=action == "lead")

@@ -2,6 +2,7 @@
 
 import asyncio
 import secrets
+from collections.abc import Awaitable, Callable
 
 from duotrain.commit.replication.copier import ChainReader
 from duotrain.config.consortium import Server
@@ -79,15 +80,19 @@ class ReplicaConnector:
         return self._current
 
     async def compare_replicas(
-        self, link: ReplicaLink, own: ReplicaState
+        self, link: ReplicaLink, own: ReplicaState, probe_disk: Callable[[], Awaitable[None]]
     ) -> tuple[ReplicaState, LinkAction]:
-        """Return the other's state and this coordinator's action. Raise HaltError for "exit"."""
+        """Return the other's state and this coordinator's action. Raise HaltError for "exit".
+
+        The higher-ranked one awaits probe_disk before the other can stop being a candidate.
+        """
         link.connection.send(own)
         other = await link.receive_message(ReplicaState)
         if outranks_replica(own, other, self._replica_index):
             chain, setup_hash = other.chain, own.chain.setup_hash
             is_prefix = not setup_hash or chain.setup_hash in (b"", setup_hash)
             is_prefix &= await self._reader.has_prefix(chain.record_count, chain.head_hash)
+            await probe_disk()
             link.connection.send(ChainComparison(is_prefix))
         else:
             is_prefix = (await link.receive_message(ChainComparison)).is_prefix
