@@ -6,7 +6,7 @@
 
 **Cause.** A coordinator knew of a full disk only after a failed write. It led the link, the follower durably stopped being a candidate, and the leader then could not store its term.
 
-**Fix.** A coordinator writes a probe file of 64 KiB at its start and before each link that it would lead. After any full disk, it forms no link and asks for no votes until a probe succeeds.
+**Fix.** A coordinator writes a probe file of 64 KiB if it starts without a link, and before each link that it would lead. After any full disk, it forms no link and asks for no votes until a probe succeeds.
 The election's rules are unchanged, because a refused link equals a lost connection. A disk that fills between the probe and the standby's admission still causes the wait, as any loss of the leader does then.
 A first version also made the follower wait for its probes, and a standby with slow writes then missed the limit of `test_standby_with_slow_fsyncs_is_admitted`.
 

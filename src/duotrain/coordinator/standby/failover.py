@@ -23,6 +23,7 @@ from duotrain.coordinator.standby.replica_link import ReplicaLink
 from duotrain.coordinator.standby.role_server import RoleServer, listen_as_coordinator
 from duotrain.coordinator.standby.takeover_timer import (
     POLL_SECONDS,
+    STARTUP_DELAY_SECONDS,
     TakeoverTimer,
 )
 from duotrain.coordinator.standby.terms import (
@@ -229,8 +230,11 @@ class Failover:
         self._needs_disk_probe = False
 
     async def _run_disk_probes(self) -> None:
+        """The first precedes any request for votes. A link tests the disk by storing its term."""
+        await asyncio.sleep(STARTUP_DELAY_SECONDS / 2)
         try:
-            await self._probe_disk()
+            if self._link is None:
+                await self._probe_disk()
         except DiskFullError as error:
             self._record_full_disk(error)
         await retry_write_periodically(self._monitor, self._retry_probe)
