@@ -29,6 +29,8 @@ from duotrain.system.concurrency import Notifier
 
 MAX_ADMISSION_LAG_COUNT = 8
 """Commits wait for the copy of the last records before an admission."""
+MAX_LAG_RATIO = 0.9
+"""A round of the copy that leaves more of the previous lag is the last before the admission."""
 MAX_QUEUED_BYTES = 2**26
 """Above this, no staged payload is sent. The standby fetches it once a record names it."""
 FLUSH_TIMEOUT_SECONDS = 1.0
@@ -169,7 +171,7 @@ class LogSender:
             if not await self._send_snapshot(link, snapshot):
                 return False
             self.is_blocked, lag = False, self._ledger.record_count - self._next_index
-            if not MAX_ADMISSION_LAG_COUNT < lag < previous_lag:
+            if not MAX_ADMISSION_LAG_COUNT < lag < MAX_LAG_RATIO * previous_lag:
                 self._is_synchronous = True
                 return await self._send_snapshot(link, self._create_snapshot())
             previous_lag = lag
