@@ -1,5 +1,7 @@
 """Runs whose bank has lost one machine, or has left."""
 
+import asyncio
+
 import pytest
 
 from duotrain.agent.approver import Approver
@@ -9,6 +11,7 @@ from duotrain.agent.run_files import RunnerResult, get_run_files, write_json_fil
 from duotrain.agent.statements import Amendment, Assignment, Outcome
 from support.agent_harness import ALPHA, BETA, GAMMA
 from support.agent_statements import PARTIES, publish_approvals, publish_statement, submit_run
+from support.cluster_harness import write_job
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no agent knows of the other replica")
@@ -55,3 +58,27 @@ def test_fetch_starts_replica_one_after_replica_zero_has_reported(files, store):
     executor._start_runner = lambda run, *_: started_ids.append(run.id)
     executor.reconcile_runners()
     assert started_ids == [run_id]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the assessment ignores the release")
+def test_fetch_of_a_released_model_ignores_the_later_minimums(files, store):
+    """Release 0.3.0 trained this job without consent."""
+    optimizer = {"type": "adam", "weight_decay": 1e-5}
+    training = {"steps": 1000, "batch_size": 100, "optimizer": optimizer}
+    write_job(path := files.directory / "job.toml", {"model": {"silo": []}, "training": training})
+    files.write_policy(ALPHA, allow_gradient_sharing=False)
+    run_id = submit_run(files, store, dataset="january", job=path.read_text())
+    publish_approvals(files, store, run_id, run_id)
+    for name in "north", "south":
+        outcome = Outcome(party=name, run_id=run_id, revision=0, state="finished")
+        publish_statement(files, store, outcome)
+    fetch_id = publish_statement(files, store, Amendment(party=ALPHA, run_id=run_id))
+    publish_approvals(files, store, run_id, fetch_id)
+    assignment = Assignment(party="north", run_id=run_id, revision=1, slot=0, sequence=1)
+    publish_statement(files, store, assignment)
+    approver, started_ids = Approver(settings := files.load_settings(ALPHA), store), []
+    asyncio.run(approver._assess_run(store.index.find_run(run_id)))
+    executor = Executor(settings, store, approver)
+    executor._start_runner = lambda run, *_: started_ids.append(run.id)
+    executor.reconcile_runners()
+    assert started_ids == [run_id], executor.notes
