@@ -9,8 +9,10 @@ One with `weight.detach()` still activated random weights: 0.628 instead of 0.85
 
 **Cause.** The input gradient tells only whether an embedding or an earlier layer trains.
 
-**Fix.** A column without an embedding, whose first layer is a module, is frozen if a parameter without a gradient has an axis of the input
-width. That is a heuristic: an unrelated frozen parameter of that size keeps the column null, which `predict` names.
+**Fix.** A column without an embedding, whose first layer is a module, is frozen if the module has parameters with an axis of the input
+width, and none of them gets a gradient. A first version required only one such parameter, and the independent `late-data-fixes` test showed
+that an autoencoder's unused decoder then hid the column. It remains a heuristic: a trainable layer that has that width by chance activates
+the column, as in 0.3.0.
 
 **Cost.** None.
 

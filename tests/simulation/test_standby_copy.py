@@ -248,3 +248,22 @@ def test_active_coordinator_exits_although_its_standby_never_has_space_for_the_c
         with mock.patch.object(LogFollower, "_store_batch", fail_batch):
             run.restart_node("helper.1")
             run.wait_until(lambda: run.nodes["helper"].has_finished, 120)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a later link counts as idle time")
+def test_final_copy_to_a_standby_survives_a_reset_of_its_link():
+    send_snapshot = LogSender._send_snapshot
+
+    async def send_slowly(sender, *arguments):
+        await asyncio.sleep(25)
+        return await send_snapshot(sender, *arguments)
+
+    with start_run(step_count=12, standby_names=("helper",)) as run:
+        run.lose_node("helper.1", "kill")
+        run.advance_by(3)
+        with mock.patch.object(LogSender, "_send_snapshot", send_slowly):
+            run.restart_node("helper.1")
+            run.run_for(15)
+            run.cut_links(["helper"], ["helper.1"])()
+            run.run_for(90, lambda: run.nodes["helper.1"].has_finished)
+        assert run.nodes["helper.1"].has_finished

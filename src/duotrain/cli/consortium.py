@@ -1,5 +1,6 @@
 """The commands that set up a consortium: `keygen`, `consortium`, `proxy-config` and `hash`."""
 
+import contextlib
 from datetime import timedelta
 from pathlib import Path
 from typing import Annotated
@@ -87,7 +88,8 @@ def generate_keys(
         current = generate_identity(name, directory, timedelta(days=days), passphrase)
     if current.name != name:
         raise ConfigError(f"{directory} is the identity of {current.name!r}; pass that name")
-    with preserve_ownership(directory):
+    is_root_file = not (directory / "identity.json").stat().st_uid  # New files get its owner.
+    with contextlib.nullcontext() if is_root_file else preserve_ownership(directory):
         if rotate:
             current = rotate_certificate(directory, timedelta(days=days))
         if passphrase:

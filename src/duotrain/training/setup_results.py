@@ -172,8 +172,9 @@ def _trains_column(job: Job, name: str) -> bool:
         if has_embedding or source.layer_name != layer_names[0]:
             is_frozen = not description.has_input_gradient
         else:  # The module's own weights read the column. They have an axis of the input width.
-            shapes = map(description.parameter_shapes.__getitem__, description.unused_names)
-            is_frozen = any(source.in_features in shape for shape in shapes)
+            shapes = description.parameter_shapes
+            names = {key for key, shape in shapes.items() if source.in_features in shape}
+            is_frozen = bool(names) and names.issubset(description.unused_names)
         if is_frozen:
             return False
     return True

@@ -151,7 +151,7 @@ def test_release_at_step_0_evaluates_no_warm_start_without_consent(tmp_path):
     first = create_workspace(tmp_path / "first", (100, 50), job=job)
     api.train_reference(*get_paths(first), steps=2)
     job["model"]["warm_start"] = str(first.run_directory / "model.safetensors")
-    with runner.create_run(create_workspace(tmp_path / "next", (130_000, 50), job=job)) as run:
+    with runner.create_run(create_workspace(tmp_path / "next", (130_000, 20_000), job=job)) as run:
         flags = run.nodes[REFUSING_NAME].flags
         flags[CONSENT_FLAG] = None
         assert "--allow-intermediate-validation" in expect_halt(run, 0, REFUSING_NAME)

@@ -29,11 +29,13 @@ def test_invalid_consortium_file_is_not_replaced(invoke, create_consortium):
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can give a file to any group")
-def test_rotation_keeps_the_access_of_the_nodes_group(invoke):
+@pytest.mark.parametrize("directory_owner", [0, 4321])
+def test_rotation_keeps_the_access_of_the_nodes_group(invoke, directory_owner):
     assert invoke("keygen", "alpha").exit_status == 0
     for path in Path("alpha/identity.json"), Path("alpha/key-1.pem"):
         os.chown(path, 0, 4321)
         path.chmod(0o640)
+    os.chown("alpha", directory_owner, -1)
     assert invoke("keygen", "alpha", "--rotate").exit_status == 0
     status = Path("alpha/key-2.pem").stat()
     assert (status.st_uid, status.st_gid, stat.S_IMODE(status.st_mode)) == (0, 4321, 0o640)

@@ -529,3 +529,18 @@ def test_only_the_temporary_cache_of_an_ended_process_is_removed(tmp_path):
 def test_distinct_codes_of_two_banks_are_distinct_categories(tmp_path):
     paths = (write_table(tmp_path / f"{code}.csv", c=[code, "201"]) for code in ("007", "7"))
     assert len({read_categories(path)[0] for path in paths}) == 2
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only English names are known")
+def test_copied_partition_with_a_localized_name_is_refused(tmp_path):
+    directory = write_table(tmp_path / "bank/c=web/0.parquet").parent
+    shutil.copytree(directory, directory.with_name("c=web - Kopie"))
+    with pytest.raises(DataError, match="copy of"):
+        scan_table(directory.parent, HASHED_DATA)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the month name is constant")
+def test_one_month_of_dates_in_an_unknown_notation_is_refused(tmp_path):
+    cells = [f"2024. március {1 + index % 28}." for index in range(ROW_COUNT)]
+    with pytest.raises(DataError, match="regional notation"):
+        scan_table(write_table(tmp_path / "bank.csv", c=cells), HASHED_DATA)

@@ -36,6 +36,14 @@ class DetachedWeights(FrozenEncoder):
     def forward(self, inputs):
         return self.head(nn.functional.linear(inputs, self.encoder.weight.detach()))
 
+class Autoencoder(FrozenEncoder):
+    def __init__(self, in_features, out_features):
+        super().__init__(in_features, out_features)
+        self.decoder = nn.Linear(4, in_features)
+
+    def forward(self, inputs):
+        return self.head(self.encoder(inputs))
+
 def create_configured(in_features, out_features):
     with open(__file__ + ".activation") as file:
         return nn.Sequential(nn.Linear(in_features, out_features), getattr(nn, file.read())())
@@ -95,6 +103,7 @@ def test_row_for_which_a_module_gives_nan_is_invalid_in_onnx(tmp_path, source_pa
         ("FrozenEncoder", {"embedding_dim": 2}, ("code",)),
         ("DetachedWeights", {}, ("code",)),
         ("ClampedInputs", {}, ()),
+        ("Autoencoder", {}, ()),
     ],
 )
 def test_column_stays_untrained_if_a_module_freezes_its_weights(

@@ -7,7 +7,8 @@ import pytest
 
 from duotrain import api
 from duotrain.config.job_file import load_job
-from duotrain.config.run_rules import SETUP_VERSION
+from duotrain.config.run_rules import SETUP_VERSION, RunRules
+from duotrain.data.sources.files import CHECKSUM_FILE_NAME, is_in_s3_copy
 from duotrain.errors import ConfigError
 from duotrain.model_file import read_model
 from duotrain.nn.optimizers.server import StateScales
@@ -127,3 +128,52 @@ def test_column_without_values_stays_null_until_its_weights_train(tmp_path, is_f
     train_model(tmp_path, "second", {"data": data, "model": model}, create_code_table(["a", "b"]))
     null_score, score = score_cells(tmp_path, "second", [None, "b"])
     assert (score == pytest.approx(null_score, rel=1e-12)) == is_frozen
+
+
+def test_continued_run_may_lower_its_weight_decay(tmp_path):
+    def create_job(weight_decay, **keys):
+        optimizer = {"type": "adam", "weight_decay": weight_decay}
+        return {"model": {"silo": []}, "training": {"steps": 2, "optimizer": optimizer, **keys}}
+
+    train_model(tmp_path, "first", create_job(0.5), create_table(400))
+    job = create_job(0.01, step_offset=2)
+    job["model"]["warm_start"] = "first/continuation.safetensors"
+    assert train_model(tmp_path, "second", job, create_table(400))["steps"] == 2
+
+
+def test_warm_start_keeps_the_split_keys_of_an_earlier_release(tmp_path):
+    days = [f"{1 + index % 28}.{1 + index % 12}.23" for index in range(400)]
+    table = create_table(400).append_column("day", pa.array(days))
+    write_silos(tmp_path / "data", table, (300, 100))
+    data = {"validation_fraction": 0.3, "split_key": "day"}
+    write_job(tmp_path / "first.toml", {"data": data})
+    job = load_job(tmp_path / "first.toml").replace_rules(RunRules.from_setup_version(6))
+    first = fixed_point.run_reference(job, tmp_path / "data", tmp_path / "first")
+    job = {"data": data, "model": {"warm_start": "first/model.safetensors"}}
+    second = train_model(tmp_path, "second", job, table, steps=0)
+    assert second["validation"] == first["validation"]
+
+
+def test_checksum_file_marks_only_an_s3_copy(tmp_path):
+    for name, is_copy in ("s3", True), ("exports", False):
+        (root := tmp_path / name / "version").mkdir(parents=True)
+        (root / CHECKSUM_FILE_NAME).touch()
+        assert is_in_s3_copy(root / "bank.csv") == is_copy
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a model has no bank's date formats")
+def test_added_date_format_of_a_split_key_keeps_the_holdout_or_is_refused(tmp_path):
+    days = [f"2023-{1 + index % 12:02}-{1 + index // 12 % 12:02}" for index in range(400)]
+    table = create_table(400).append_column("day", pa.array(days))
+    data = {"validation_fraction": 0.3, "split_key": "day"}
+    first = train_model(tmp_path, "first", {"data": data}, table)
+    (tmp_path / "second-data").mkdir()
+    for name in "bank-000", "bank-001":
+        path = tmp_path / "second-data" / f"{name}.parquet.toml"
+        path.write_text('date_formats.day = "%Y-%d-%m"')
+    job = {"data": data, "model": {"warm_start": "first/model.safetensors"}}
+    try:
+        second = train_model(tmp_path, "second", job, table, steps=0)
+    except ConfigError:
+        return
+    assert second["validation"] == first["validation"]

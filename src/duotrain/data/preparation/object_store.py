@@ -12,6 +12,7 @@ import msgspec
 from duotrain.data.preparation.cache import lock_cache_file, report_write_errors
 from duotrain.data.preparation.child_process import run_in_child
 from duotrain.data.preparation.s3_copies import CopyStore
+from duotrain.data.sources.files import S3_DIRECTORY_NAME
 from duotrain.errors import DataError
 
 TablePaths = tuple[Path, Path | None]
@@ -60,7 +61,7 @@ def fetch_tables(
     locations = {path: _parse_location(path) for path in paths if is_s3_path(path)}
     if not locations:
         return data_path, validation_path
-    store = CopyStore(cache_directory / "s3")
+    store = CopyStore(cache_directory / S3_DIRECTORY_NAME)
     user_directory = run.state_directory if run and not is_read_only else None
 
     def get_tables(directories: list[Path]) -> TablePaths:

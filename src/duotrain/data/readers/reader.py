@@ -168,10 +168,11 @@ class TableReader:
         if (index := self._key_index) is None:
             return None
         column, mark = cells.columns[index], cells.decimal_mark
-        options = cells.date_formats.get(index), self._rules.checks_tables_strictly
+        # A warm start keeps its model's keys, because any correction changes the held-out rows.
+        options = cells.date_formats.get(index), self._rules.reads_cells_strictly
         with self._locate_column(cells, index) as location:
             hashes = hash_keys(column, location, mark, *options)
-            if self._rules.checks_tables_strictly:
+            if self._rules.reads_cells_strictly:
                 rows = np.arange(0, len(column), -(-len(column) // SAMPLE_SIZE))
                 location = replace(location, row_numbers=cells.row_numbers[rows])
                 sample = decode_key_texts(column.take(rows), location, mark, *options)

@@ -18,6 +18,7 @@ from duotrain.errors import DataError
 PARQUET_SUFFIXES = (".parquet", ".parq", ".pq", ".pqt")
 CSV_SUFFIXES = (".csv", ".tsv")
 CODEC_BY_SUFFIX = {".gz": "gzip", ".bz2": "bz2", ".zst": "zstd", ".lz4": "lz4"}
+S3_DIRECTORY_NAME = "s3"  # In a cache directory. It has one directory per copy.
 CHECKSUM_FILE_NAME = ".checksums.json"  # At the root of an S3 copy. No bucket has such a name.
 OPTIONS_SUFFIX = ".toml"
 SUPPORTED_FORMS = ".parquet, .csv, .csv.gz or a directory of Parquet part files"
@@ -357,4 +358,5 @@ def _get_status(path: Path) -> os.stat_result:
 
 
 def is_in_s3_copy(path: Path) -> bool:
-    return any(os.access(parent / CHECKSUM_FILE_NAME, os.F_OK) for parent in path.parents)
+    roots = (parent for parent in path.parents if parent.parent.name == S3_DIRECTORY_NAME)
+    return any(os.access(root / CHECKSUM_FILE_NAME, os.F_OK) for root in roots)

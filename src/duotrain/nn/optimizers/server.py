@@ -40,7 +40,7 @@ WEIGHT_ROW_COUNT = 2
 """The first rows of the state are the master weights."""
 MIN_RESIDUAL_BITS = 8
 GRADIENT_BOUND_TOLERANCE = 1e-3
-"""The relative decrease of gradient_bound that a continued run accepts, as for a lower decay."""
+"""The relative decrease of gradient_bound that a continued run accepts."""
 RATE_BITS = 53
 """lr gets this many bits at the residual's scale if they fit. More would only cost comparisons."""
 
@@ -198,7 +198,9 @@ class ServerOptimizer:
 
     def count_missing_bits(self, earlier_job: Job, earlier: StateScales) -> int:
         """Return how often the gradient bound must double, so that no earlier slot is clamped."""
-        ratio = _get_max_gradient(earlier_job, earlier) / self.scales.gradient_bound
+        decay = UpdateRule(earlier_job.training).gradient_decay  # A continued run may lower it.
+        max_gradient = _get_max_gradient(earlier_job, earlier)
+        ratio = (max_gradient - decay * earlier_job.get_weight_limit()) / self.scales.gradient_bound
         return max(0, get_bit_count(ratio / (1 + GRADIENT_BOUND_TOLERANCE)))
 
     async def rescale_state(self, engine: Engine[T], state: T, shift: int | None) -> T:
