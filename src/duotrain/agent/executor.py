@@ -38,6 +38,9 @@ from duotrain.storage.atomic_file import PRIVATE_DIRECTORY_MODE, create_director
 FINISH_TIMEOUT_SECONDS = 20.0
 """How long a runner may outlast its finished run, and a run its finished runner. After that, the
 runner is stopped, or else started again for a node that died during the final exchange."""
+FAILURE_TIMEOUT_SECONDS = 10.0
+"""How long a server's runner may outlast a bank's failure. A halt reaches the banks first, and a
+coordinator exits with its cause up to 5 s later."""
 RESTART_DELAY_SECONDS = 1.0
 _LOGGER = logging.getLogger(__name__)
 
@@ -109,6 +112,9 @@ class Executor:
         if run.state == "finished" and not run.is_fetching:
             now = time.monotonic()
             must_stop = now > self._stop_times.setdefault(run.id, now + FINISH_TIMEOUT_SECONDS)
+        elif self._may_report_cause(run, launch):
+            now = time.monotonic()
+            must_stop = now > self._stop_times.setdefault(run.id, now + FAILURE_TIMEOUT_SECONDS)
         elif (run.state in OPEN_STATES or run.is_fetching) and run.revision <= launch.revision:
             is_current = (
                 run.needs_nodes and bool(run.assignment) and run.revision == launch.revision
@@ -132,6 +138,15 @@ class Executor:
                     write_run_consortium(self._settings, run, job_run, launch.slot)
                 except ConfigError as error:
                     _LOGGER.warning("run %s keeps its certificates: %s", run.id, error)
+
+    def _may_report_cause(self, run: Run, launch: Launch) -> bool:
+        """Return whether a bank's failure may be a halt that this server has yet to report."""
+        is_current = run.state == "failed" and run.revision == launch.revision
+        has_failed_bank = any(
+            each.state == "failed" and each.party in run.submission.silos
+            for each in run.outcomes.values()
+        )
+        return is_current and has_failed_bank and self._settings.role != "silo"
 
     def _start_run(self, run: Run, slot: int) -> str:
         """Start the runner if it is due. Return what prevents that, or an empty string."""

@@ -205,7 +205,9 @@ class Run:
             return "pending", ""
         for rejection in self.current_proposal.rejections.values():
             return "failed", quote_claim(rejection.party, rejection.reason)
-        for outcome in self.outcomes.values():
+        # A server's outcome has the cause of a halt, which a bank's never quotes.
+        silo_names = set(self.submission.silos)
+        for outcome in sorted(self.outcomes.values(), key=lambda each: each.party in silo_names):
             if outcome.state == "failed":
                 return "failed", quote_claim(outcome.party, outcome.reason)
         return "training" if self.assignment else "queued", ""

@@ -185,3 +185,18 @@ def test_local_agents_use_a_new_data_directory_and_keep_other_keys(files, tmp_pa
     policy = tomllib.loads(policy_path.read_text())
     assert policy["datasets"]["local"]["data"] == str(tmp_path / "february" / f"{ALPHA}.parquet")
     assert policy["max_steps"] == 7
+
+
+def test_banks_failure_does_not_hide_the_cause_of_a_halt(files, store, monkeypatch):
+    run, north = approve_run(files, store), files.load_settings("north")
+    run_files = get_run_files(files.directory, run.id)
+    write_json_file(run_files.launch_path, launch := plan_launch(north, run))
+    for name, reason in (ALPHA, "the silo failed"), ("south", "The servers lack record 29"):
+        outcome = Outcome(party=name, run_id=run.id, revision=0, state="failed", reason=reason)
+        publish_statement(files, store, outcome)
+    run = store.index.find_run(run.id)
+    assert "The servers lack" in run.reason
+    for timeout_seconds, is_running in (3600, True), (-1, False):
+        monkeypatch.setattr("duotrain.agent.executor.FAILURE_TIMEOUT_SECONDS", timeout_seconds)
+        Executor(north, store, Approver(north, store))._check_runner(run, launch, 0)
+        assert run_files.launch_path.exists() == is_running
