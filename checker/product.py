@@ -84,7 +84,7 @@ def audit_evidence(texts):
         paths = [Path(directory) / f"{index}.json" for index in range(len(texts))]
         for path, text in zip(paths, texts, strict=True):
             path.write_text(text)
-        return run_command("audit", *paths, "--json")
+        return run_command("audit", *paths, "--allow-partial", "--json")
 
 
 def fetch_endpoint(port, path):

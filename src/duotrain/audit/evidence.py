@@ -13,8 +13,9 @@ from blake3 import blake3
 
 from duotrain.commit.chain import StoredChain, find_retained_digests
 from duotrain.commit.fingerprints import FINGERPRINT_FILE_NAME, read_fingerprints
-from duotrain.commit.persistence.database import DATABASE_FILE_NAME, read_chain
+from duotrain.commit.persistence.database import DATABASE_FILE_NAME, read_chain, read_database
 from duotrain.commit.persistence.payload_files import read_payload_file
+from duotrain.commit.persistence.queries import select_copied_chain
 from duotrain.commit.record import compute_payload_digest, decode_record
 from duotrain.commit.silo_head import HEAD_FILE_NAME, SiloHead, find_current_slot
 from duotrain.commit.standby_marker import is_standby_directory
@@ -24,9 +25,10 @@ from duotrain.storage.state_directory import DirectoryLock, translate_os_errors
 
 CheckName = Literal[
     "directory", "chain", "payload", "agreement", "silo_head", "randomness", "model",
-    "signature", "verification",
+    "signature", "verification", "completeness",
 ]  # fmt: skip
 NO_RECORD_TEXT = "has seed fingerprints but no record"
+UNCOPIED_RECORDS_TEXT = "has yet to copy records"  # The evidence of release 0.3.0 has it too.
 
 
 class Finding(msgspec.Struct, frozen=True):
@@ -128,7 +130,7 @@ def collect_evidence(state_directories: Iterable[Path]) -> list[NodeEvidence]:
 def reduce_to_head(chain: StoredChain, node: NodeEvidence) -> None:
     """Like a silo, a standby may lag. Its chain is no substitute for the other server's."""
     node.chain = None
-    for entry in chain.entries[: chain.confirmed_count][-1:]:
+    for entry in [x for x in chain.entries[-2:] if x.header.index == chain.confirmed_count - 1]:
         header, rewind_count = entry.header, decode_record(entry.encoded).rewind_count
         node.silo_head = SiloHead(header.index, header.step, entry.record_hash, rewind_count)
         node.setup_hash = chain.entries[0].record_hash
@@ -164,12 +166,21 @@ def _read_silo_head(path: Path, node: NodeEvidence) -> None:
 
 
 def _read_server_chain(directory: Path, node: NodeEvidence) -> None:
-    node.chain = chain = read_chain(directory)
+    """A chain that release 0.3.0 left in mid-backfill is a finding, and counts only as a head."""
+    node.chain = chain = read_database(directory, select_copied_chain) or StoredChain([], 0, 0)
     node.is_running = DirectoryLock.find_holder(directory) is not None
+    uncopied_count = chain.entries[-1].header.index + 1 - len(chain.entries) if chain.entries else 0
     if chain.confirmed_count:
-        node.head_time = chain.entries[chain.confirmed_count - 1].committed_at
+        node.head_time = chain.entries[chain.confirmed_count - uncopied_count - 1].committed_at
         setup = decode_record(chain.entries[0].encoded)
         node.job_hash, node.run_id = setup.job_hash, setup.run_id
+    if uncopied_count:
+        reduce_to_head(chain, node)
+        message = (
+            f"{directory} {UNCOPIED_RECORDS_TEXT} 1 to {uncopied_count}; start both servers so "
+            "that it copies them, or add the evidence of the coordinator that replaced it"
+        )
+        node.findings.append(Finding("chain", message))
 
 
 def _check_payloads(directory: Path, chain: StoredChain, node: NodeEvidence) -> None:

@@ -9,7 +9,13 @@ from typing import NamedTuple
 
 import msgspec
 
-from duotrain.audit.evidence import NO_RECORD_TEXT, Finding, NodeEvidence, reduce_to_head
+from duotrain.audit.evidence import (
+    NO_RECORD_TEXT,
+    UNCOPIED_RECORDS_TEXT,
+    Finding,
+    NodeEvidence,
+    reduce_to_head,
+)
 from duotrain.audit.log_audit import (
     AuditResult,
     audit_evidence,
@@ -24,12 +30,13 @@ from duotrain.audit.model_summary import (
     is_onnx_path,
 )
 from duotrain.audit.signing import AuditedNode, Source, authenticate_node, find_party
-from duotrain.audit.statement import find_party_files, load_statement
+from duotrain.audit.statement import find_party_files, load_statement, summarize_consortium
 from duotrain.audit.verification_check import BankState, check_verification
-from duotrain.commit.record import decode_record
+from duotrain.commit.record import SERVER_NAMES, decode_record
 from duotrain.config.consortium import Consortium, Role, load_consortium
 from duotrain.config.run_table import RunTable
 from duotrain.errors import ConfigError
+from duotrain.inspection.formatting import format_names
 
 _NO_MODEL_MESSAGE = (
     "no evidence names a model that a record of this run released; finish the run, and add a "
@@ -76,6 +83,7 @@ class RunAudit(AuditResult):
         matches_model_file: None unless a file was given.
         is_verified: The audit passes, and every bank has signed `passed` for `model`.
         warm_start_file_hashes: Of the files that the banks' verifications start from.
+        missing_parties: Those without an authenticated log or silo head.
     """
 
     job_hash: str = ""
@@ -88,6 +96,18 @@ class RunAudit(AuditResult):
     unverified_reason: str = ""
     warm_start_file_hashes: list[str] = msgspec.field(default_factory=list)
     parties: list[PartyAudit] = msgspec.field(default_factory=list)
+    missing_parties: list[str] = msgspec.field(default_factory=list)
+
+    def describe_missing_evidence(self) -> str:
+        """Return "" if the audit has authenticated evidence of every party, and no other."""
+        sources = {source for party in self.parties for source in party.sources}
+        if "unchecked" in sources:
+            return "the signatures were not checked against a --consortium file"
+        if "unsigned" in sources:
+            return "some evidence is unsigned"
+        if self.missing_parties:
+            return f"there is no authenticated record of {format_names(self.missing_parties)}"
+        return "" if self.chain_count >= 2 else "the servers' logs were not compared"
 
     def add_findings(self, findings: Sequence[Finding]) -> None:
         self.findings += findings
@@ -106,11 +126,14 @@ def audit_run(
 
     Without it, the certificates are those in the consortium file of the first state directory.
     """
-    consortium = load_consortium(consortium_path) if consortium_path else _find_consortium(evidence)
+    default_path = None if consortium_path else _find_consortium_path(evidence)
+    consortium = load_consortium(path) if (path := consortium_path or default_path) else None
     models = ModelReader(bool(model_path and is_onnx_path(model_path)), factories)
     nodes = [authenticate_node(x, load_statement(x, models), consortium) for x in evidence]
     chains = [{x.record_hash.hex() for x in node.chain.entries} for node in evidence if node.chain]
     rewound_nodes = _find_rewound_nodes(nodes, consortium.run if consortium else RunTable())
+    if consortium and default_path:
+        _check_default_consortium(default_path, consortium.run, nodes, chains)
     reduced_evidence = [_reduce_replaced_coordinator(node, nodes) for node in nodes]
     current_nodes = _list_current_nodes(nodes, reduced_evidence, rewound_nodes, chains)
     holders = _find_model_holders(current_nodes, chains)
@@ -119,6 +142,7 @@ def audit_run(
     result = audit_evidence(reduced_evidence)
     audit = RunAudit(**msgspec.structs.asdict(result))
     audit.parties = _list_parties(nodes, bank_names, consortium, verification.states)
+    audit.missing_parties = _list_missing_parties(nodes, audit.parties)
     run_names = [name for node in nodes for name in _list_run_names(node)]
     audit.job_hash = next((x.job_hash for x in run_names if x.job_hash), "")
     audit.setup_hash = next((x.setup_hash for x in run_names if x.setup_hash), "")
@@ -159,7 +183,7 @@ def _reduce_replaced_coordinator(node: AuditedNode, nodes: Sequence[AuditedNode]
     """A coordinator counts as a standby if its server's other one has more confirmed records.
 
     It has no standby marker if it was replaced while it was down, and no record if that was
-    during the setup.
+    during the setup. It lacks old records if that was during a backfill of release 0.3.0.
     """
     evidence, replica_index = copy.copy(node.evidence), node.statement.replica_index
     evidence.party, chain = node.statement.party, evidence.chain
@@ -169,13 +193,17 @@ def _reduce_replaced_coordinator(node: AuditedNode, nodes: Sequence[AuditedNode]
         and other.chain.confirmed_count > (chain.confirmed_count if chain else 0)
         for other, statement, *_ in nodes
     ):
-        evidence.findings = [x for x in evidence.findings if NO_RECORD_TEXT not in x.message]
+        evidence.findings = [
+            finding
+            for finding in evidence.findings
+            if not any(x in finding.message for x in (NO_RECORD_TEXT, UNCOPIED_RECORDS_TEXT))
+        ]
         if chain is not None:
             reduce_to_head(chain, evidence)
     return evidence
 
 
-def _find_consortium(evidence: Sequence[NodeEvidence]) -> Consortium | None:
+def _find_consortium_path(evidence: Sequence[NodeEvidence]) -> Path | None:
     """Ignore another run's file, and raise ConfigError if signatures cannot be checked then.
 
     A directory without a job_hash, such as a worker's, takes its run.id from the other evidence.
@@ -190,7 +218,7 @@ def _find_consortium(evidence: Sequence[NodeEvidence]) -> Consortium | None:
                 consortium = load_consortium(path)
                 expected_ids = [node.run_id] if node.job_hash else run_ids
                 if not expected_ids or consortium.run.id in expected_ids:
-                    return consortium
+                    return path
                 error = ConfigError(
                     f"{path} has another run.id than the run in {node.directory}; pass that "
                     "run's consortium file as --consortium"
@@ -198,6 +226,51 @@ def _find_consortium(evidence: Sequence[NodeEvidence]) -> Consortium | None:
     if error and any(node.signatures for node in evidence):
         raise error
     return None
+
+
+def _check_default_consortium(
+    path: Path, run: RunTable, nodes: Sequence[AuditedNode], chains: Sequence[set[str]]
+) -> None:
+    """Raise ConfigError instead of a finding that rests on a file that may be a later run's.
+
+    Without a run.id, only its hash in a statement or its rewind_hash in a log identifies the file.
+    """
+    if run.id:
+        return
+    file_hash = summarize_consortium(path).file_hash
+    disputed_nodes = [
+        node
+        for node in nodes
+        if node.source == "rejected"
+        and not authenticate_node(node.evidence, node.statement, None).problem
+        and (node.statement.consortium and node.statement.consortium.file_hash) != file_hash
+    ]
+    own_hashes = {
+        x for node in nodes for x in (node.statement.setup_hash, node.statement.head_hash)
+    }
+    if run.rewind_hash not in own_hashes.union(*chains):
+        rewound_ids = set(map(id, _find_rewound_nodes(nodes, RunTable())))
+        disputed_nodes += [x for x in _find_rewound_nodes(nodes, run) if id(x) not in rewound_ids]
+    if disputed_nodes:
+        raise ConfigError(
+            f"{path} does not match {disputed_nodes[0].evidence.name}, and has no run.id, so it "
+            "may be of another run; pass that run's consortium file as --consortium"
+        )
+
+
+def _list_missing_parties(nodes: Sequence[AuditedNode], parties: Sequence[PartyAudit]) -> list[str]:
+    """A worker's or a standby's evidence does not represent its server."""
+    names_with_head = {
+        node.statement.party or node.evidence.name
+        for node in nodes
+        if node.is_trusted and node.evidence.silo_head
+    }
+    return [
+        party.name
+        for party in parties
+        if not party.record_count
+        and (party.role in SERVER_NAMES or party.name not in names_with_head)
+    ]
 
 
 def _list_bank_names(nodes: Sequence[AuditedNode], consortium: Consortium | None) -> list[str]:

@@ -51,7 +51,11 @@ def list_summary_lines(audit: RunAudit, model_path: Path | None) -> list[str]:
     elif model:
         lines.append(f"The model is not verified: {audit.unverified_reason}.")
     lines += [f"FAILED {finding.check}: {finding.message}" for finding in audit.findings]
-    lines += ["Audit passed."] * audit.is_passing
+    if audit.is_passing:
+        missing = audit.describe_missing_evidence()
+        lines.append(
+            f"No finding, but the audit is partial: {missing}." if missing else "Audit passed."
+        )
     # Another party wrote the names and reasons, which must not forge a line or move the cursor.
     return ["".join(x if x.isprintable() else " " for x in line) for line in lines]
 

@@ -112,6 +112,12 @@ def audit_logs(
     requires_verification: Annotated[
         bool, Option("--require-verification", help="Fail unless the model is verified.")
     ] = False,
+    allows_partial: Annotated[
+        bool,
+        Option(
+            "--allow-partial", help="Do not fail for evidence that is missing or unauthenticated."
+        ),
+    ] = False,
     as_json: JsonOption = False,
 ) -> None:
     """Check the signatures, the servers' logs, the seeds, the model and its verification."""
@@ -120,12 +126,19 @@ def audit_logs(
 
     evidence = read_evidence(select_directories(paths, run_directory))
     result = audit_run(evidence, consortium, model, factories or ())
+    # State directories alone are one party's check of its own nodes.
+    is_of_all_parties = consortium or any(node.directory is None for node in evidence)
+    if is_of_all_parties and not allows_partial and (missing := result.describe_missing_evidence()):
+        remedy = "give every party's signed evidence and --consortium, or pass --allow-partial"
+        result.add_findings([Finding("completeness", f"{missing}; {remedy}")] * result.is_passing)
     if requires_verification and result.is_passing and not result.is_verified:
         result.add_findings([Finding("verification", result.unverified_reason)])
     if as_json:
         print_json(result)
     else:
         print(*list_summary_lines(result, model), sep="\n")
+    if [finding.check for finding in result.findings] == ["completeness"]:
+        raise HaltError(f"the audit is partial: {result.findings[0].message}")
     if not result.is_passing:
         raise HaltError(
             f"the audit has {len(result.findings)} finding(s); keep the state directories "

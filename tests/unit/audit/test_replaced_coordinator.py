@@ -1,8 +1,10 @@
 """The audit of a coordinator that its standby replaced while it was down."""
 
 import shutil
+import sqlite3
 from contextlib import closing
 
+import msgspec
 import pytest
 
 from duotrain.audit.log_audit import read_evidence
@@ -10,6 +12,7 @@ from duotrain.audit.run_audit import audit_run
 from duotrain.audit.signing import write_evidence_file
 from duotrain.commit import standby_marker
 from duotrain.commit.fingerprints import FINGERPRINT_FILE_NAME, SeedFingerprintLog
+from duotrain.commit.persistence import queries
 from duotrain.monitoring.monitor import Monitor
 from support.ledger_pair import execute_sql, run_with_pair
 
@@ -19,9 +22,9 @@ async def write_status(directory, party_name, replica_index):
         pass
 
 
-async def replace_orchestrator(pair, own_step_count=0):
+async def replace_orchestrator(pair, own_step_count=0, common_step_count=1):
     """Return the replaced coordinator's directory, with `own_step_count` steps of a fork."""
-    await pair.commit_kinds("step")
+    await pair.commit_kinds(*["step"] * common_step_count)
     pair.close()
     replaced_directory = pair.directories[0]
     copies = [shutil.copytree(path, path.with_suffix(".copy")) for path in pair.directories]
@@ -84,13 +87,35 @@ async def test_record_that_the_successor_discarded_is_found_only_if_confirmed(pa
     assert list_failed_checks(replaced_directory, *pair.directories) == set()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the gap looks like corruption")
+def mark_uncopied_records(directory, stop_index):
+    """Release 0.3.0 stored the setup record and the newest records before the others."""
+    with closing(sqlite3.connect(directory / "chain.sqlite")) as connection, connection:
+        content = msgspec.msgpack.encode((1, stop_index))
+        queries.update_metadata(connection, queries.UNCOPIED_INDEXES_NAME, content)
+
+
 @run_with_pair
 async def test_coordinator_that_was_replaced_during_a_backfill_passes(pair):
-    """Release 0.3.0 stored the head before the older records."""
-    replaced_directory = await replace_orchestrator(pair)
-    execute_sql(replaced_directory, "DELETE FROM records WHERE record_index = 0")
+    replaced_directory = await replace_orchestrator(pair, common_step_count=4)
+    execute_sql(replaced_directory, "DELETE FROM records WHERE record_index IN (1, 2)")
+    assert list_failed_checks(replaced_directory, *pair.directories) == {"chain"}
+    mark_uncopied_records(replaced_directory, 3)
     assert list_failed_checks(replaced_directory, *pair.directories) == set()
+    assert list_failed_checks(replaced_directory, pair.directories[1]) == {"chain"}
+
+
+@pytest.mark.parametrize(
+    ("own_step_count", "deleted_index", "expected_check"),
+    [(1, 1, "silo_head"), (0, 0, "chain"), (0, 3, "chain")],
+)
+@run_with_pair
+async def test_backfill_hides_no_fork_and_no_missing_record(
+    pair, own_step_count, deleted_index, expected_check
+):
+    replaced_directory = await replace_orchestrator(pair, own_step_count, common_step_count=4)
+    mark_uncopied_records(replaced_directory, 3)
+    execute_sql(replaced_directory, f"DELETE FROM records WHERE record_index = {deleted_index}")
+    assert list_failed_checks(replaced_directory, *pair.directories) == {expected_check}
 
 
 def test_each_change_of_the_standby_marker_is_durable(tmp_path, monkeypatch):

@@ -73,8 +73,8 @@ class StoredRun:
         return [f"{name}.json" for name in names]
 
     def read_audit(self, *arguments):
-        """Return the JSON result, with the failed checks under "checks"."""
-        outcome = self._invoke("audit", *arguments, "--json")
+        """Return the JSON result, with the failed checks under "checks". Parties may be missing."""
+        outcome = self._invoke("audit", *arguments, "--allow-partial", "--json")
         result = json.loads(outcome.stdout)
         assert outcome.exit_status == (2 if result["findings"] else 0)
         return result | {"checks": {finding["check"] for finding in result["findings"]}}
@@ -177,7 +177,7 @@ def test_server_cannot_name_the_model(run, invoke):
     assert result["checks"] == {"signature", "model"}
 
 
-def test_unsigned_evidence_passes_unless_a_consortium_is_given(run, invoke):
+def test_partial_audit_accepts_unsigned_evidence_unless_a_consortium_is_given(run, invoke):
     assert json.loads(Path("evidence.json").read_text())["version"] == 3
     shutil.rmtree(RUN / "identities")
     outcome = invoke("evidence", RUN / BANK, "-o", "unsigned.json")
@@ -257,7 +257,7 @@ def test_onnx_export_of_another_process_matches(invoke, tmp_path, monkeypatch, n
         outcome = invoke("audit", "bank.json", "--model", "model.onnx")
         assert (outcome.exit_status, "cannot be checked" in outcome.stdout) == (2, True)
     invoke("evidence", RUN / BANK, "-o", "bank.json", *options)
-    assert invoke("audit", "bank.json", "--model", "model.onnx").exit_status == 0
+    assert invoke("audit", "bank.json", "--model", "model.onnx", "--allow-partial").exit_status == 0
 
 
 def test_files_of_another_run_are_not_the_released_model(run, tmp_path):
@@ -562,7 +562,6 @@ def test_consortium_file_of_the_next_run_is_not_the_default(run, invoke):
         assert "pass that run's consortium file as --consortium" in outcome.get_error()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no run.id tells the files apart")
 def test_consortium_file_of_the_next_run_without_a_run_id_is_not_the_default(run, invoke):
     run.write_files()
     consortium = load_consortium(CONSORTIUM_PATH)
@@ -570,6 +569,18 @@ def test_consortium_file_of_the_next_run_without_a_run_id_is_not_the_default(run
     write_consortium(CONSORTIUM_PATH, consortium)
     outcome = invoke("audit", RUN / BANK, f"{run.bank_names[-1]}.json")
     assert "FAILED signature" not in outcome.stdout
+    assert "pass that run's consortium file as --consortium" in outcome.get_error()
+    paths = RUN / BANK, f"{run.bank_names[-1]}.json"
+    assert run.read_audit(*paths, *TRUST_OPTIONS)["checks"] == {"signature"}
+
+
+def test_rewind_of_the_next_run_without_a_run_id_is_no_finding(run, invoke):
+    consortium = load_consortium(CONSORTIUM_PATH)
+    table = consortium.run.add_rewind(1, "ab" * 32, None)
+    write_consortium(CONSORTIUM_PATH, msgspec.structs.replace(consortium, run=table))
+    for command in "audit", "report":
+        assert "as --consortium" in invoke(command, RUN / BANK).get_error()
+    assert run.read_audit(RUN / BANK, *TRUST_OPTIONS)["checks"] == {"agreement"}
 
 
 def test_earlier_release_is_not_the_newest_model(run, invoke):
@@ -634,7 +645,6 @@ def test_model_file_must_keep_the_fingerprint_of_its_modules(invoke, tmp_path):
         assert invoke("audit", RUN / BANK, "--model", path).exit_status == expected_status
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the audit only notes what it lacks")
 @pytest.mark.parametrize("defect", ["missing_parties", "unsigned"])
 def test_audit_fails_for_incomplete_or_unsigned_evidence(run, invoke, defect):
     if defect == "unsigned":
@@ -644,3 +654,29 @@ def test_audit_fails_for_incomplete_or_unsigned_evidence(run, invoke, defect):
         invoke("evidence", RUN / name, "-o", f"{name}.json")
     options = () if defect == "unsigned" else TRUST_OPTIONS
     assert invoke("audit", *(f"{name}.json" for name in names), *options).exit_status == 2
+
+
+def test_audit_passes_only_with_authenticated_records_of_every_party(run, invoke):
+    paths = run.write_files()
+    assert invoke("audit", *paths, *TRUST_OPTIONS).stdout.endswith("Audit passed.\n")
+    invoke("evidence", RUN / "helper" / "worker-0", "-o", "worker.json")
+    cases = [
+        *(
+            ([*paths[:i], *paths[i + 1 :], *TRUST_OPTIONS], Path(x).stem)
+            for i, x in enumerate(paths)
+        ),
+        ([paths[0], "worker.json", *paths[2:], *TRUST_OPTIONS], "record of helper"),
+        ([RUN / BANK, *TRUST_OPTIONS], "orchestrator"),
+        ([RUN / BANK, *paths[1:]], "record of orchestrator"),
+        (paths, "not checked against a --consortium file"),
+    ]
+    for arguments, expected_text in cases:
+        assert expected_text in invoke("audit", *arguments).get_error()
+        outcome = invoke("audit", *arguments, "--allow-partial")
+        assert (outcome.exit_status, "Audit passed" in outcome.stdout) == (0, False)
+
+
+def test_audit_of_own_directories_says_that_it_is_partial(run, invoke):
+    outcome = invoke("audit", RUN / BANK)
+    assert outcome.exit_status == 0
+    assert outcome.stdout.splitlines()[-1].startswith("No finding, but the audit is partial")

@@ -46,7 +46,8 @@ def update_metadata(connection: sqlite3.Connection, name: str, content: bytes) -
 
 def select_uncopied_indexes(connection: sqlite3.Connection) -> range:
     """Return the old records that release 0.3.0 had yet to copy in the background."""
-    content = select_metadata(connection, UNCOPIED_INDEXES_NAME)
+    has_table = connection.execute("SELECT 1 FROM sqlite_master WHERE name = 'metadata'").fetchone()
+    content = select_metadata(connection, UNCOPIED_INDEXES_NAME) if has_table else b""
     return range(*msgspec.msgpack.decode(content, type=tuple[int, int])) if content else range(0)
 
 
@@ -103,6 +104,17 @@ def select_prune_index(connection: sqlite3.Connection) -> int:
 def select_chain(connection: sqlite3.Connection) -> StoredChain:
     """Read and verify every record."""
     return _create_chain(connection, list(select_entries(connection, 0)))
+
+
+def select_copied_chain(connection: sqlite3.Connection) -> StoredChain:
+    """Read and verify every record outside `select_uncopied_indexes`."""
+    if not (uncopied := select_uncopied_indexes(connection)):
+        return select_chain(connection)
+    entries = [*select_entries(connection, 0, uncopied.start)]
+    entries += select_entries(connection, uncopied.stop)
+    if not entries or entries[0].header.index:
+        raise InvalidChainError("record 0 is missing")
+    return _create_chain(connection, entries)
 
 
 def select_retained_chain(connection: sqlite3.Connection, indexes: RetainedIndexes) -> StoredChain:
