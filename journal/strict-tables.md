@@ -32,7 +32,7 @@ The first version still leaked. A silo whose table is refused tries earlier setu
 | **At scoring, compare with the trained column** | A column of only dates or only durations refuses every other form. It needs no notation |
 | **In training, count each column's date-like texts** | Three numbers that form a date, or a day and a year around any word. Refused at 90% of the texts with digits, and 10% of all texts |
 
-Version numbers and weeks also have these shapes, so a two-digit year or an unknown word needs 20 different days, and two different words. A monthly `1.3.24` therefore stays text.
+Version numbers and weeks also have these shapes, so a two-digit year or an unknown word needs 20 different days. It needed two different words too, which [missed one month](bugs/one-month-of-dates.md). A monthly `1.3.24` therefore stays text.
 
 The census reads 256 distinct cells of each batch, so it does not depend on the row order or on one placeholder. It also finds card numbers that a spreadsheet cut to 15 digits.
 

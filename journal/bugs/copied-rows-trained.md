@@ -12,7 +12,7 @@ third bank, and `channel=web (1)/` doubled its partition.
 **Fix.** Files with equal bytes are refused within a table and between the banks of one data directory, as are directories with a copy's name. A part
 or a validation file of which 90% repeats other rows is refused, and so is a repeated range of 20 rows. A run that an earlier release began keeps its
 rules.
-Equal values in another format are refused by `reference`, and by `local` in files of up to 2 MB, which it scans itself.
+Equal values in another format are refused too, [at any size](large-converted-copy.md).
 
 **Cost.** Files are read only if their sizes are equal. A bank that repeats rows on purpose, in order, must use `data.weight`.
 

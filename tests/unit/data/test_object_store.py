@@ -293,17 +293,59 @@ def create_certificate(key, address):
     return builder.sign(key, hashes.SHA256())
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the log cannot be listed")
-def test_partition_of_a_delta_table_is_refused_if_its_log_is_denied(bucket, tmp_path):
+def load_with_prefix_policy(bucket, cache_directory, prefix, objects, restricts_reads):
+    """Allow s3:ListBucket, and with `restricts_reads` s3:GetObject, only in `prefix`."""
+
     def enforce_policy(request):
-        is_allowed = request.args.get("prefix", "table/day=1").startswith("table/day=1")
+        key = request.path.removeprefix(f"/{bucket}/") if restricts_reads else prefix
+        is_read = request.method in ("GET", "HEAD")
+        is_allowed = not is_read or request.args.get("prefix", key).startswith(prefix)
         return None if is_allowed else create_error_response("AccessDenied")
 
     with run_s3_server(enforce_policy) as client:
-        put_object(client, f"{bucket}/table/day=1/a.parquet", PART)
-        put_object(client, f"{bucket}/table/_delta_log/0.json", b"")
-        with pytest.raises(DataError):
-            load_rows(create_job(), fetch_table(f"{bucket}/table/day=1", tmp_path))
+        for key, content in objects.items():
+            put_object(client, f"{bucket}/{key}", content)
+        return load_rows(create_job(), fetch_table(f"{bucket}/{prefix}", cache_directory))
+
+
+@pytest.mark.parametrize(
+    ("log_key", "format_name"),
+    [
+        ("_delta_log/00000000000000000000.json", "Delta Lake"),
+        ("_delta_log/_last_checkpoint", "Delta Lake"),
+        (".hoodie/hoodie.properties", "Hudi"),
+        ("metadata/version-hint.text", "Iceberg"),
+        ("snapshot/LATEST", "Paimon"),
+    ],
+)
+def test_partition_of_a_delta_table_is_refused_if_its_log_is_denied(
+    bucket, tmp_path, log_key, format_name
+):
+    objects = {"table/day=1/a.parquet": PART, f"table/{log_key}": b"{}"}
+    with pytest.raises(DataError, match=f"{format_name} format"):
+        load_with_prefix_policy(bucket, tmp_path, "table/day=1", objects, False)
+
+
+def test_iceberg_part_is_refused_by_its_footer_if_its_log_is_denied(bucket, tmp_path):
+    rows = pq.read_table(io.BytesIO(PART)).replace_schema_metadata({"iceberg.schema": "{}"})
+    pq.write_table(rows, part := io.BytesIO())
+    objects = {"table/data/day=1/a.parquet": PART, "table/data/day=1/b.parquet": part.getvalue()}
+    with pytest.raises(DataError, match=r"footer of b\.parquet .* Iceberg format"):
+        load_with_prefix_policy(bucket, tmp_path, "table/data/day=1", objects, True)
+
+
+@pytest.mark.parametrize("restricts_reads", [False, True])
+def test_plain_partition_is_read_under_a_policy_for_its_prefix(bucket, tmp_path, restricts_reads):
+    objects = {"table/data/day=1/a.parquet": PART, "table/data/day=1/_SUCCESS": b""}
+    table = load_with_prefix_policy(bucket, tmp_path, "table/data/day=1", objects, restricts_reads)
+    assert table[1].labels.tolist() == [0, 1]
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no response shows the log")
+def test_partition_of_a_delta_table_is_refused_if_its_log_is_unreadable(bucket, tmp_path):
+    objects = {"table/day=1/a.parquet": PART, "table/_delta_log/_last_checkpoint": b"{}"}
+    with pytest.raises(DataError):
+        load_with_prefix_policy(bucket, tmp_path, "table/day=1", objects, True)
 
 
 def test_begun_run_never_selects_the_copy_of_another_run(s3_client, bucket, tmp_path):

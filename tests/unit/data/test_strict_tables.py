@@ -215,6 +215,7 @@ def test_column_of_dates_in_an_unknown_notation_is_refused(tmp_path, data, notat
         lambda index: f"{index % 5 + 1}-{index % 4 + 1}-{index % 7 + 10}",
         lambda index: "Windows 10 2004" if index % 2 else "Linux",
         lambda index: f"Week {index % 30 + 1} 2024",
+        lambda index: f"KW {index % 30 + 1} 2024",
         lambda index: f"2024 Period {index % 12 + 1}",
         lambda index: f"{411100 + index}{0:010}",
     ],
@@ -502,7 +503,6 @@ def test_score_that_is_not_finite_is_refused(tmp_path, monkeypatch):
         api.predict_file(*paths, tmp_path / "scores.csv")
 
 
-@pytest.mark.xfail(reason="the launcher scans only small tables", strict=True)
 def test_large_converted_copy_of_another_silos_table_is_refused(tmp_path, monkeypatch):
     monkeypatch.setattr("duotrain.launcher.file_scans.MAX_SMALL_FILE_BYTES", 0)
     test_converted_copy_of_another_silos_table_is_refused(tmp_path)
@@ -531,16 +531,27 @@ def test_distinct_codes_of_two_banks_are_distinct_categories(tmp_path):
     assert len({read_categories(path)[0] for path in paths}) == 2
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="only English names are known")
-def test_copied_partition_with_a_localized_name_is_refused(tmp_path):
-    directory = write_table(tmp_path / "bank/c=web/0.parquet").parent
-    shutil.copytree(directory, directory.with_name("c=web - Kopie"))
+@pytest.mark.parametrize("part_name", ["0.parquet", "day=1/0.parquet"])
+@pytest.mark.parametrize(
+    "copy_name",
+    ["c=web - Kopie", "c=web - 副本 (2)", "c=webのコピー", "Copie de c=web", "c=web.bak", "c=web2"],
+)
+def test_copied_partition_with_a_localized_name_is_refused(tmp_path, copy_name, part_name):
+    write_table((directory := tmp_path / "bank/c=web") / part_name)
+    shutil.copytree(directory, directory.with_name(copy_name))
     with pytest.raises(DataError, match="copy of"):
         scan_table(directory.parent, HASHED_DATA)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the month name is constant")
-def test_one_month_of_dates_in_an_unknown_notation_is_refused(tmp_path):
-    cells = [f"2024. március {1 + index % 28}." for index in range(ROW_COUNT)]
+def test_partition_that_extends_a_name_is_no_copy_without_equal_bytes(tmp_path):
+    for value, start in ("web", 0), ("web - shop", 100), ("1", 200), ("10", 200):
+        write_table(tmp_path / f"bank/c={value}/0.parquet", table=TABLE[start : start + 100])
+    assert scan_table(tmp_path / "bank", HASHED_DATA).scan_files().row_count == 400
+
+
+@pytest.mark.parametrize("data", [KEY_DATA, HASHED_DATA], ids=["key", "category"])
+@pytest.mark.parametrize("notation", ["2024. március {}.", "{} Februari 2024 r.", "Machi {}, 2024"])
+def test_one_month_of_dates_in_an_unknown_notation_is_refused(tmp_path, data, notation):
+    cells = [notation.format(1 + index % 28) for index in range(ROW_COUNT)]
     with pytest.raises(DataError, match="regional notation"):
-        scan_table(write_table(tmp_path / "bank.csv", c=cells), HASHED_DATA)
+        scan_table(write_table(tmp_path / "bank.csv", c=cells), data)

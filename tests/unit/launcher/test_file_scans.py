@@ -3,6 +3,9 @@
 from pathlib import Path
 from unittest import mock
 
+import pyarrow as pa
+import pyarrow.csv
+import pyarrow.parquet as pq
 import pytest
 from msgspec.structs import replace
 
@@ -61,6 +64,26 @@ def test_error_names_the_first_invalid_file(tmp_path, child_count):
     for silo in silos[3:]:
         Path(silo.data_path).write_bytes(b"invalid")
     with pytest.raises(DataError, match=Path(silos[3].data_path).name):
+        scan_small_files(job, silos, lambda: False)
+
+
+@pytest.mark.parametrize("copy_name", ["copy.csv", "copy.parquet"])
+def test_large_table_is_scanned_only_if_it_begins_like_another(
+    tmp_path, child_count, monkeypatch, copy_name
+):
+    monkeypatch.setattr(file_scans, "MAX_SMALL_FILE_BYTES", 0)
+    job, silos = create_silos(tmp_path)
+    rows, path = pq.read_table(silos[0].data_path), tmp_path / copy_name
+    rows = rows.cast(pa.schema((name, pa.float64()) for name in rows.column_names))
+    write_rows = pyarrow.csv.write_csv if path.suffix == ".csv" else pq.write_table
+    silos.append(SiloPaths(str(path), None, str(tmp_path / "copy")))
+    write_rows(rows[::-1], path)
+    with mock.patch.object(file_scans, "_scan_silo", side_effect=AssertionError):
+        scan_small_files(job, silos, lambda: False)
+    write_rows(pa.concat_tables([rows[:50], rows[50:][::-1]]), path)
+    scan_small_files(job, silos, lambda: False)
+    write_rows(rows, path)
+    with pytest.raises(DataError, match=f"{copy_name}: the file is a copy of"):
         scan_small_files(job, silos, lambda: False)
 
 

@@ -22,6 +22,7 @@ from duotrain.data.sources.table_logs import (
     DIRECTORY_MARKER_SUFFIX,
     find_log_markers,
     list_partitioned_directories,
+    probe_log_markers,
 )
 from duotrain.errors import DataError
 
@@ -70,6 +71,8 @@ class RemoteTable:
         self._bucket = location.partition("/")[0]
         self.may_have_hidden_options = False
         """Whether the credentials can neither read nor list the key of the options file."""
+        self.may_have_hidden_iceberg_log = False
+        """Whether the table is in a prefix `data`, and the listing beside that is denied."""
         with self._translate_errors():
             self._client = _create_client(attempt_count)
 
@@ -160,14 +163,27 @@ class RemoteTable:
         return files, sorted(directories)
 
     def _list_markers(self, ancestor: PurePosixPath) -> list[str]:
+        denials: list[Exception] = []
+
         def list_names(prefix: str) -> list[str]:
-            with _collect_denial([]):  # A policy may allow only the table.
+            with _collect_denial(denials):  # A policy may allow only the table.
                 objects = self._list_objects(f"{ancestor}/{prefix}", "/")
                 return [item.location.removeprefix(f"{ancestor}/") for item in objects]
             return []
 
-        is_partitioned = ancestor in list_partitioned_directories(PurePosixPath(self._location))
-        return [str(ancestor / marker) for marker in find_log_markers(list_names, is_partitioned)]
+        def has_object(path: str) -> bool:
+            with _collect_denial([]):
+                return bool(self._describe_object(f"{ancestor}/{path}"))
+            return False
+
+        table_path = PurePosixPath(self._location)
+        is_partitioned = ancestor in list_partitioned_directories(table_path)
+        markers = list(find_log_markers(list_names, is_partitioned))
+        if denials and not markers:  # s3:GetObject often covers more keys than s3:ListBucket.
+            markers = list(probe_log_markers(has_object))
+            if table_path.is_relative_to(ancestor / "data"):
+                self.may_have_hidden_iceberg_log = True
+        return [str(ancestor / marker) for marker in markers]
 
     def _list_objects(self, prefix: str, delimiter: str = "") -> list[S3Object]:
         """With a `delimiter`, a subdirectory is one empty object that ends with it."""

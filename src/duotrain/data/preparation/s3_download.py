@@ -14,6 +14,7 @@ from duotrain.data.preparation.object_store import DownloadRequest
 from duotrain.data.preparation.s3_client import THREAD_COUNT, Listing, RemoteTable
 from duotrain.data.preparation.s3_copies import CopyStore, compute_file_checksum, remove_directory
 from duotrain.data.sources.files import CHECKSUM_FILE_NAME, OPTIONS_SUFFIX
+from duotrain.data.sources.table_logs import check_iceberg_footers
 from duotrain.storage.atomic_file import PRIVATE_DIRECTORY_MODE, sync_path
 
 _ATTEMPT_COUNT = 3
@@ -42,6 +43,10 @@ def download_table(request: DownloadRequest) -> str:
         if not _has_copy(directory, listing):
             store.remove_unused_copies(request.location)
             _replace_copy(table, listing, directory)
+        if table.may_have_hidden_iceberg_log:
+            check_iceberg_footers(
+                (directory / item.location for item in listing.objects), table.url
+            )
     return directory.name
 
 

@@ -49,6 +49,11 @@ _SHORT_YEAR_TEXT, _MONTH_NAME_TEXT = (
     re.compile(f"(?:{'|'.join(shapes)})(?:{_TIME_OR_SUFFIX})")
     for shapes in (_SHORT_YEAR_SHAPES, _MONTH_NAME_SHAPES)
 )
+# Any other word beside a year and 20 numbers up to 31 counts as a month.
+_PERIOD_WORD = re.compile(
+    "(?<![a-z])(?:weeks?|wk|[cfk]w|(?:kalender)?woche|semaine|semana|settimana|period|sprint)"
+    "(?![a-z])"
+)
 _SQL_INTERVAL = re.compile("interval -?'.*' [a-z ]+")
 _CARD_NUMBER = re.compile("(?:2[2-7]|[3-9][0-9])[0-9]{14,17}")
 _DIGIT, _TIME_OF_DAY = re.compile("[0-9]"), re.compile(" [0-9]{1,2}:[0-9]{2}")
@@ -65,8 +70,6 @@ class NotationCensus:
         self._round_card_numbers: set[str] = set()
         self._has_exact_card_number = self._has_certain_date = False
         self._days: set[int] = set()
-        self._month_patterns: set[str] = set()
-        """Up to two texts without their digits, to tell month names from a word like `Week`."""
 
     def add_cells(self, texts: Sequence[str], positions: Words, location: ColumnLocation) -> None:
         """Add a batch whose row i has the canonical text `texts[positions[i]]`."""
@@ -103,11 +106,9 @@ class NotationCensus:
             self._has_certain_date = True
             return True
         match = _SHORT_YEAR_TEXT.fullmatch(text) or _MONTH_NAME_TEXT.fullmatch(text)
-        if match:
+        if match and not _PERIOD_WORD.search(text):
             self._days.add(int(next(filter(None, match.groups()))))
             self._has_certain_date |= bool(_TIME_OF_DAY.search(text))
-            if match.re is _MONTH_NAME_TEXT and len(self._month_patterns) < 2:
-                self._month_patterns.add(_DIGIT.sub("", text))
         return bool(match)
 
     def add_census(self, later: "NotationCensus") -> None:
@@ -119,8 +120,6 @@ class NotationCensus:
         self._has_exact_card_number |= later._has_exact_card_number
         self._has_certain_date |= later._has_certain_date
         self._days |= later._days
-        if len(self._month_patterns) < 2:
-            self._month_patterns |= later._month_patterns
         if len(self._round_card_numbers) < _MIN_CARD_NUMBER_COUNT:
             self._round_card_numbers |= later._round_card_numbers
 
@@ -129,7 +128,7 @@ class NotationCensus:
         subject = "data.split_key" if is_split_key else "the column"
         remedy = "export them with a prefix like ID-" if is_split_key else TEXT_REMEDY
         suffix = f". If they are codes, {remedy}"
-        has_days = len(self._days) >= _MIN_DAY_COUNT and len(self._month_patterns) != 1
+        has_days = len(self._days) >= _MIN_DAY_COUNT
         if (self._has_certain_date or has_days) and self._date_like_count >= max(
             _MIN_DATE_SHARE_OF_DIGIT_TEXTS * self._digit_text_count,
             _MIN_DATE_SHARE_OF_TEXTS * self._text_count,

@@ -173,7 +173,8 @@ class TableReader:
         with self._locate_column(cells, index) as location:
             hashes = hash_keys(column, location, mark, *options)
             if self._rules.reads_cells_strictly:
-                rows = np.arange(0, len(column), -(-len(column) // SAMPLE_SIZE))
+                # A fixed stride would see only a few values of a periodic column.
+                rows = np.sort(np.random.default_rng(0).permutation(len(column))[:SAMPLE_SIZE])
                 location = replace(location, row_numbers=cells.row_numbers[rows])
                 sample = decode_key_texts(column.take(rows), location, mark, *options)
                 census.add_cells(*sample, location)

@@ -38,15 +38,38 @@ def check_copied_parts(table_path: Path, parts: Sequence[Path]) -> None:
                 f"{table_path / directory}: the name is that of a copy of {match[1]}, whose rows "
                 "would be read twice; remove the directory, or rename it if it holds other rows"
             )
+    stem_by_partition = _find_partition_stems(directories)
     parts_by_partition: dict[tuple[str, ...], list[Path]] = {}
     for part in parts:
-        names = list_partition_names(part.relative_to(table_path))
-        stems = (match[1] if (match := COPY_STEM.fullmatch(name)) else name for name in names)
-        parts_by_partition.setdefault(tuple(stems), []).append(part)
+        parents = part.relative_to(table_path).parents
+        stems = tuple(stem_by_partition[each] for each in parents if each in stem_by_partition)
+        parts_by_partition.setdefault(stems, []).append(part)
     for group in parts_by_partition.values():
         for original, copy in _iterate_equal_files(group):
             if _read_shape(copy)[0] >= MIN_COPIED_ROW_COUNT:
                 raise _create_copy_error(original, copy)
+
+
+def _find_partition_stems(directories: Iterable[Path]) -> dict[Path, str]:
+    """Map each partition to the shortest name of a partition that its name starts or ends with.
+
+    A copy keeps its original's name and adds an affix in any language, as in `c=web - Kopie`.
+    """
+    name_by_partition = {
+        each: match[1] if (match := COPY_STEM.fullmatch(each.name)) else each.name
+        for each in directories
+        if "=" in each.name
+    }
+    names = set(name_by_partition.values())
+
+    def find_stem(name: str) -> str:
+        # `day=10` does not extend `day=1`.
+        ends = (end for end in range(1, len(name)) if not name[end - 1 : end + 1].isdigit())
+        substrings = [*(name[:end] for end in ends), *(name[start:] for start in range(len(name)))]
+        stem = min(filter(names.__contains__, substrings), key=len)
+        return stem if stem == name else find_stem(stem)
+
+    return {partition: find_stem(name) for partition, name in name_by_partition.items()}
 
 
 def list_partition_names(relative_path: Path) -> list[str]:

@@ -2,7 +2,8 @@
 
 import os
 import re
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from contextlib import suppress
 from itertools import takewhile
 from pathlib import Path, PurePath
 
@@ -19,6 +20,15 @@ _FORMAT_BY_LOG_FILE = {
     # A snapshot ID counts from 1, so eight digits are a date.
     ("snapshot", "snapshot-[1-9][0-9]{0,6}"): "Paimon",
 }
+# The files of a log that have fixed names, so that a reader finds them without a listing.
+_FIXED_PATHS_BY_MARKER = {
+    # Delta Lake deletes its first commit only after a checkpoint.
+    "_delta_log": (f"_delta_log/{0:020}.json", "_delta_log/_last_checkpoint"),
+    ".hoodie": (".hoodie/hoodie.properties",),
+    "metadata/v1.metadata.json": ("metadata/v1.metadata.json", "metadata/version-hint.text"),
+    "snapshot/snapshot-1": ("snapshot/snapshot-1", "snapshot/LATEST"),
+}
+_ICEBERG_FOOTER_KEY = b"iceberg.schema"
 # These names identify the format even in a copy that lacks the log.
 _FORMAT_BY_ENTRY_PATTERN = {
     re.compile(r"(base|(delete_)?delta_0[0-9]{6})_0[0-9]{6}(_v?[0-9]+)*"): "Hive ACID",
@@ -75,6 +85,24 @@ def find_log_markers(list_paths: Callable[[str], list[str]], is_partitioned: boo
         paths = list_paths(f"{name}/")
         if entries := [path for path in paths if re.fullmatch(f"{name}/(?:{pattern})", path)]:
             yield min(entries)
+
+
+def probe_log_markers(has_file: Callable[[str], bool]) -> Iterator[str]:
+    """Yield the markers of `find_log_markers` for a directory that cannot be listed."""
+    for marker, paths in _FIXED_PATHS_BY_MARKER.items():
+        if any(map(has_file, paths)):
+            yield marker
+
+
+def check_iceberg_footers(files: Iterable[Path], table_url: str) -> None:
+    """Raise DataError if Iceberg wrote one of `files`. A catalog's log has no fixed name."""
+    import pyarrow as pa
+    import pyarrow.parquet as pq
+
+    for file in files:
+        with suppress(OSError, pa.ArrowException):  # It is no part, or its reader reports it.
+            if _ICEBERG_FOOTER_KEY in (pq.read_metadata(file).metadata or {}):
+                raise _create_format_error(table_url, "Iceberg", f"the footer of {file.name}")
 
 
 def _has_entry(directory: Path, name: str) -> bool:
@@ -135,9 +163,9 @@ def _read_commit(path: Path) -> _Commit:
         ) from error
 
 
-def _create_format_error(table_path: Path, format_name: str, marker_path: Path) -> DataError:
+def _create_format_error(table_path: Path | str, format_name: str, marker: Path | str) -> DataError:
     return DataError(
-        f"{table_path}: {marker_path} shows that this belongs to a table in the {format_name} "
+        f"{table_path}: {marker} shows that this belongs to a table in the {format_name} "
         "format, whose files also hold superseded or uncommitted rows; read the table with its "
         "own engine, and export the rows as plain Parquet to a directory outside it"
     )
