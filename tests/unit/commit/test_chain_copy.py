@@ -13,7 +13,7 @@ from duotrain.commit.persistence import parity
 from duotrain.commit.record import encode_record
 from duotrain.commit.replication import session, synchronization
 from duotrain.commit.replication.messages import ChainPayloadRequest
-from duotrain.errors import HaltError, StorageError
+from duotrain.errors import StorageError
 from support.ledger_pair import STORAGE_KEYS, add_tags, execute_sql, run_with_pair
 
 OLD_KINDS = [*["step", "step", "validation", "export", "checkpoint"] * 4, "step"]
@@ -97,7 +97,6 @@ async def test_every_copied_record_gets_parity(pair):
     check_whole_chains(pair, records)
 
 
-@pytest.mark.xfail(raises=HaltError, strict=True, reason="a stripe's parity restores one record")
 @run_with_pair
 async def test_two_corrupt_records_of_one_stripe_survive_the_loss_of_the_other_disk(
     pair, monkeypatch
@@ -108,6 +107,7 @@ async def test_two_corrupt_records_of_one_stripe_survive_the_loss_of_the_other_d
     for index in 1, 1 + parity.STRIPE_COUNT:
         execute_sql(pair.directories[1], CORRUPT_RECORD, index)
     await pair.restart()
+    await pair.connect()
     check_whole_chains(pair, records)
 
 

@@ -2,8 +2,10 @@
 
 import asyncio
 import shutil
+import sqlite3
 import sys
-from contextlib import suppress
+from contextlib import closing, suppress
+from itertools import combinations
 from random import Random
 
 import pytest
@@ -208,17 +210,19 @@ async def test_parity_restores_adjacent_records_that_the_peer_lacks(pair, monkey
         assert [entry.record for entry in read_history(directory).entries[1:]] == records
 
 
+@pytest.mark.parametrize("indexes", [[25], [25, 57], [25, 41, 89]])
 @run_with_pair
-async def test_parity_restores_a_page_of_a_small_database(pair, monkeypatch):
+async def test_parity_restores_a_page_of_a_small_database(pair, monkeypatch, indexes):
     monkeypatch.setattr(database, "MAX_INTEGRITY_CHECK_SIZE_BYTES", 2**20)
-    records = await commit_and_prune(pair, 60)
-    encoded = read_chain(pair.directories[0]).entries[25].encoded
+    records = await commit_and_prune(pair, 120)
+    entries = read_chain(pair.directories[0]).entries
     pair.close()
     path = pair.directories[0] / "chain.sqlite"
-    offset = path.read_bytes().index(encoded) // 4096 * 4096
     with path.open("r+b") as file:
-        file.seek(offset)
-        file.write(bytes(4096))
+        content = file.read()
+        for index in indexes:
+            file.seek(content.index(entries[index].encoded) // 4096 * 4096)
+            file.write(bytes(4096))
     shutil.rmtree(pair.directories[1])
     await pair.restart()
     await pair.connect()
@@ -240,12 +244,44 @@ async def test_records_that_an_earlier_release_pruned_get_parity(pair, monkeypat
     await pair.restart()
 
 
+@pytest.mark.parametrize("has_lost_record", [False, True])
 @run_with_pair
-async def test_two_lost_records_of_one_stripe_halt(pair):
-    await commit_and_prune(pair, 30)
+async def test_parity_of_release_0_3_0_restores_a_record_and_is_extended(
+    pair, monkeypatch, has_lost_record
+):
+    with monkeypatch.context() as patches:
+        patches.setattr(parity, "SYNDROME_COUNT", 1)
+        records = await commit_and_prune(pair, 40)
+        pair.close()
+    for indexes in [5] * has_lost_record, [7, 23, 39]:
+        for index in indexes:
+            corrupt_record(pair.directories[0], index)
+        shutil.rmtree(pair.directories[1])
+        await pair.restart()
+        await pair.connect()
+        pair.close()
+    for directory in pair.directories:
+        assert [entry.record for entry in read_history(directory).entries[1:]] == records
+
+
+@run_with_pair
+async def test_parity_restores_every_three_records_of_a_stripe(pair):
+    await commit_and_prune(pair, 100)
     pair.close()
-    for index in 5, 5 + parity.STRIPE_COUNT:
-        corrupt_record(pair.directories[0], index)
+    entries = read_chain(pair.directories[0]).entries
+    with closing(sqlite3.connect(pair.directories[0] / "chain.sqlite")) as connection:
+        for indexes in combinations(range(0, 100, parity.STRIPE_COUNT), 3):
+            connection.execute("DELETE FROM records WHERE record_index IN (?, ?, ?)", indexes)
+            assert all(parity.restore_entry(connection, i) == entries[i] for i in indexes)
+            connection.rollback()
+
+
+@run_with_pair
+async def test_more_lost_records_of_one_stripe_than_syndromes_halt(pair):
+    await commit_and_prune(pair, 60)
+    pair.close()
+    for position in range(parity.SYNDROME_COUNT + 1):
+        corrupt_record(pair.directories[0], 5 + position * parity.STRIPE_COUNT)
     shutil.rmtree(pair.directories[1])
     with pytest.raises(HaltError, match="Neither server has an intact copy of record 5"):
         await pair.restart()
