@@ -13,7 +13,7 @@ record. No step was lost silently.
 restore any 16 adjacent records, and so a whole page. A repair or copy uses it for a record that cannot be read. A chain
 with a recorded gap was rejected, because `verify` and `audit` could never pass again. Restoring on every read was tried
 first: no session ended, so the database stayed corrupt. Two lost records of one stripe
-still need the other server or a backup.
+still needed the other server or a backup, until [a later fix](two-corrupt-records-of-one-stripe.md).
 
 An independent test showed that a database under 1 MiB was still set aside for one corrupt page, because
 SQLite's integrity check also ran when it was opened as damaged.
