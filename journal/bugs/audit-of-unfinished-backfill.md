@@ -1,6 +1,6 @@
 # `audit` reported a corrupt chain for a coordinator that was replaced during a backfill
 
-**Found by.** A review of the audit's handling of replaced coordinators.
+**Found by.** The work on 2f766b72, which corrected the audit after takeovers and left this case open.
 
 **Symptom.** A `chain` finding for the honest directory of a coordinator of 0.3.0.
 

@@ -11,6 +11,6 @@ statistics" differed.
 digest.
 
 **Cost.** A verification no longer detects a server that alters the forms in the setup's sum, which changes the cells that `predict` refuses. `audit`
-still requires equal forms at all banks.
+still requires equal forms at all banks. [A later fix](verification-ignores-cell-forms.md) removed that cost.
 
 **Test.** `test_types_of_a_converted_file_are_no_difference`.

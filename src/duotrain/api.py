@@ -59,7 +59,11 @@ from duotrain.storage.state_directory import (
 )
 from duotrain.training.continued_runs.warm_start import find_holdout_refusal
 from duotrain.training.schedule import get_stop_step
-from duotrain.verification.comparison import check_model_categories, find_differing_columns
+from duotrain.verification.comparison import (
+    check_model_categories,
+    find_differing_columns,
+    find_differing_forms,
+)
 from duotrain.verification.result import VerificationResult
 
 PathLike = str | os.PathLike[str]
@@ -74,7 +78,7 @@ class Verification:
     run_digest: str
     reference_digest: str
     differing_columns: tuple[str, ...] = ()
-    """The columns whose statistics differ, which no digest covers."""
+    """The columns whose statistics or cell forms differ, which no digest covers."""
     differing_silos: tuple[str, ...] = ()
     """The silos whose training or validation rows are not those that the run began with."""
 
@@ -296,7 +300,11 @@ def verify_run(
         model.step,
         compute_model_digest(model.tensors),
         str(result["model_digest"]),
-        find_differing_columns(model, replayed),
+        tuple(
+            dict.fromkeys(
+                find_differing_columns(model, replayed) + find_differing_forms(model, replayed)
+            )
+        ),
         tuple(find_changed_silos(run, log_directory, digests)),
     )
 

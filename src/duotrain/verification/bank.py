@@ -205,15 +205,29 @@ class VerifyingBank:
             reason = f"the replay exceeds a fixed-point limit after step {session.completed_step}"
             self._store_result(state="failed", reason=reason)
         else:
-            difference = self._outputs.describe_difference(replayed) or await run_in_daemon_thread(
-                lambda: replay.describe_continuation_difference(session, replayed)
+            expected = replayed.replace_forms(self._outputs.model)
+            difference = self._outputs.describe_difference(expected) or await run_in_daemon_thread(
+                lambda: replay.describe_continuation_difference(session, expected)
             )
+            if not difference:
+                self._check_cell_forms(replayed)
             self._store_comparison(replayed, difference)
         session.broadcast(messages.ResultStored(has_deviation))
         if has_deviation:
             raise RunEndedError(self._options.identity.name, self._result.reason)
         self._monitor.set_state("finishing")
         await session.wait_for_end()
+
+    def _check_cell_forms(self, replayed: Outputs) -> None:
+        """The forms follow the files' types, which the run does not pin. So this is no `failed`."""
+        if difference := self._outputs.describe_difference(replayed):
+            reason = (
+                f"{difference}; verify with every bank's files in the column types of training, "
+                "and if they have those, do not use the model, because a server has altered it"
+            )
+            self._snapshots.remove_snapshots()  # They have the forms of these files.
+            self._store_result(reason=reason)
+            raise DataError(reason)
 
     def _store_comparison(self, replayed: Outputs, difference: str | None) -> None:
         self._store_result(

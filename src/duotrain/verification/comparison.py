@@ -11,6 +11,7 @@ import msgspec
 
 from duotrain.config.job import Job
 from duotrain.config.job_file import get_job_hash
+from duotrain.data.cell_forms import CellForm, find_conflicts
 from duotrain.data.preparation.table import scan_table
 from duotrain.data.statistics import ALL_NULL_STD
 from duotrain.errors import DataError, HaltError
@@ -37,10 +38,7 @@ def compute_scoring_digest(model: Model) -> str:
 
 
 def find_differing_columns(model: Model, replayed: Model) -> tuple[str, ...]:
-    """Return the columns whose statistics differ. They change the scores, but not the digest.
-
-    `column_forms` changes no score, and follows the files' types, which the run does not pin.
-    """
+    """Return the columns whose statistics differ. They change the scores, but not the digest."""
     actual, expected = model.statistics, replayed.statistics
     differs = actual.std != expected.std
     if not model.job.get_rules().marks_null_statistics:
@@ -48,6 +46,24 @@ def find_differing_columns(model: Model, replayed: Model) -> tuple[str, ...]:
     differs |= actual.mean != expected.mean
     names = set(actual.untrained_columns or ()) ^ set(expected.untrained_columns or ())
     return tuple(dict.fromkeys([*compress(model.job.data.numeric, differs), *sorted(names)]))
+
+
+def find_differing_forms(model: Model, replayed: Model) -> tuple[str, ...]:
+    """Return the columns in which the models, or warm starts from them, refuse different cells.
+
+    Equivalent forms, such as compact dates and their conversion to a date type, do not differ.
+    """
+    is_strict = replayed.job.get_rules().reads_cells_strictly
+
+    def describe_refusals(source: Model, name: str) -> tuple[set[CellForm], bool]:
+        forms = source.statistics.column_forms
+        return set(find_conflicts(forms, name, is_strict)), (name, "other") in forms
+
+    return tuple(
+        name
+        for name in sorted(replayed.job.data.categorical)
+        if describe_refusals(model, name) != describe_refusals(replayed, name)
+    )
 
 
 def check_model_categories(model_job: Job, run_job: Job, data_paths: Iterable[Path]) -> None:

@@ -3,7 +3,7 @@
 import contextlib
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -30,7 +30,7 @@ from duotrain.system.resources import get_core_count
 from duotrain.training.central.row_pool import RowPool, choose_process_count
 from duotrain.training.silo_rows.silo_data import SiloData
 from duotrain.verification.chain import Chain
-from duotrain.verification.comparison import find_differing_columns
+from duotrain.verification.comparison import find_differing_columns, find_differing_forms
 from duotrain.verification.sealed_states import SealedStates
 from duotrain.verification.session import Session
 from duotrain.verification.snapshots import SnapshotStore
@@ -72,7 +72,14 @@ class Outputs(NamedTuple):
             and not is_plain_form_of_metric(expected.job, name, value, metrics.get(name))
         ]:
             return f"the validation's {format_names(names)} differ from the replay's"
+        if columns := find_differing_forms(model, expected):
+            return f"the cell forms of {format_names(columns)} differ from the replay's"
         return None
+
+    def replace_forms(self, source: Model) -> "Outputs":
+        """Return these outputs with the `column_forms` of `source`."""
+        statistics = replace(self.model.statistics, column_forms=source.statistics.column_forms)
+        return self._replace(model=replace(self.model, statistics=statistics))
 
 
 @dataclass(frozen=True)

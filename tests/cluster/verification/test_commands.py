@@ -1,16 +1,16 @@
 """`verify --distributed`, `verify` with a server's state directory, and a bank's refusals."""
 
-import dataclasses
 import json
 import os
 import shutil
 import signal
 import subprocess
 import sys
-from datetime import timedelta
+from datetime import date, timedelta
 from pathlib import Path
 
 import msgspec
+import pyarrow as pa
 import pytest
 
 from cluster.compatibility.archives import extract_run
@@ -155,11 +155,39 @@ def test_bank_with_other_module_code_signs_nothing(tmp_path, monkeypatch):
     assert read_result(workspace.run_directory / SILO) is None
 
 
-def test_types_of_a_converted_file_are_no_difference(workspace):
-    model = read_model(workspace.run_directory / MODEL_FILE_NAME)
-    statistics = dataclasses.replace(model.statistics, column_forms=(("day", "date"),))
-    replayed = Outputs(dataclasses.replace(model, statistics=statistics), {}, False)
-    assert Outputs(model, {}, False).describe_difference(replayed) is None
+def create_typed_workspace(directory, cells):
+    job = {"data": {"categorical": {"merchant": {"buckets": 8}}}}
+    table = (
+        create_table(150).drop_columns("merchant").append_column("merchant", pa.array(cells * 50))
+    )
+    return create_workspace(directory, (90, 60), job, table)
+
+
+def test_types_of_a_converted_file_are_no_difference(tmp_path):
+    days = [date(2024, 3, day) for day in (1, 2, 3)]
+    workspace = create_typed_workspace(tmp_path, [f"{day:%Y%m%d}" for day in days])
+    workspace.run_cluster()
+    create_typed_workspace(tmp_path, days)
+    assert {result.state for result in verify_distributed(workspace)} == {"passed"}
+    directory = workspace.run_directory / SILO
+    for path, form in (directory, "compact_date"), (get_verification_directory(directory), "date"):
+        assert read_model(path / MODEL_FILE_NAME).statistics.column_forms == (("merchant", form),)
+
+
+def test_other_refused_cells_give_no_pass_and_no_false_failure(tmp_path):
+    """The same forms result if a server alters them in the setup's sum."""
+    seconds = [30, 60, 90]
+    workspace = create_typed_workspace(tmp_path, seconds)
+    workspace.run_cluster()
+    paths = workspace.job_path, workspace.data_directory, workspace.run_directory
+    create_typed_workspace(tmp_path, [timedelta(seconds=x) for x in seconds])
+    assert api.verify_run(*paths).differing_columns == ("merchant",)
+    with pytest.raises(DuotrainError, match="the cell forms of merchant differ"):
+        verify_distributed(workspace)
+    states = {read_result(workspace.run_directory / name).state for name in (SILO, "bank-001")}
+    assert states == {"incomplete"}
+    create_typed_workspace(tmp_path, seconds)
+    assert {result.state for result in verify_distributed(workspace)} == {"passed"}
 
 
 def test_audit_knows_the_party_of_a_directory_without_a_status(workspace, tmp_path, capsys):

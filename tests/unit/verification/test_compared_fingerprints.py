@@ -26,7 +26,6 @@ def test_earlier_fingerprints_are_compared_if_the_file_has_them(
     assert ("fingerprint" in (difference or "")) == is_compared
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a converted file has other forms")
 def test_altered_cell_forms_fail_a_verification(tmp_path):
     job = {"data": {"categorical": {"merchant": {"buckets": 8}}}}
     workspace = create_workspace(tmp_path, job=job)
