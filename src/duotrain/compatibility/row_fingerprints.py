@@ -9,6 +9,7 @@ from collections.abc import Mapping, Sequence
 from itertools import takewhile
 
 import numpy as np
+from numpy.typing import NDArray
 
 from duotrain.config.job import Job
 from duotrain.errors import ConfigError
@@ -32,14 +33,19 @@ def count_fingerprints(job: Job) -> int:
     return 1 if job.model.warm_start is None else 2
 
 
-def hash_inputs(columns: Sequence[Floats]) -> tuple[int, int]:
-    """Return the sums of the rows' hashes, with and without the factor _HASH_BASE ** row_index."""
+def hash_each_row(columns: Sequence[Floats]) -> NDArray[np.uint64]:
     hashes = np.ones(len(columns[0]), np.uint64)
     for column in columns:
         hashes += column.view(np.uint64)
         hashes ^= hashes >> np.uint64(32)
         hashes *= _MIXING_FACTOR
     hashes ^= hashes >> np.uint64(32)
+    return hashes
+
+
+def hash_inputs(columns: Sequence[Floats]) -> tuple[int, int]:
+    """Return the sums of the rows' hashes, with and without the factor _HASH_BASE ** row_index."""
+    hashes = hash_each_row(columns)
     powers = np.full_like(hashes, _HASH_BASE)
     powers[:1] = 1
     return int(hashes @ powers.cumprod()), int(hashes.sum())

@@ -1,5 +1,6 @@
 """What a table adds to the setup sum besides its moments."""
 
+import functools
 import operator
 
 import msgspec
@@ -8,6 +9,7 @@ from numpy.typing import NDArray
 
 from duotrain.compatibility.row_fingerprints import (
     count_fingerprints,
+    hash_each_row,
     hash_inputs,
     join_row_hashes,
 )
@@ -19,6 +21,7 @@ from duotrain.data.class_counts import (
     count_class_rows,
     find_positive_rows,
 )
+from duotrain.data.distinct_rows import DistinctRows
 from duotrain.data.weight_totals import WeightTotals
 from duotrain.ring.types import Floats
 
@@ -31,8 +34,8 @@ class InputSummary(msgspec.Struct, frozen=True):
         row_hash, unordered_hash: From `hash_inputs`, or 0 if the run has no row fingerprint.
         weight_totals: Of the rows that are not held out. All are 0 without `data.weight`.
         column_forms: The forms of the categorical columns' cells, which their indexes lack.
-        class_counts: From `count_class_rows`, of the rows that are not held out.
-        validation_positive_count: The positive rows that are held out, or in the validation file.
+        class_rows: From `count_class_rows`, of the rows that are not held out.
+        positive_validation_rows: Those that are held out, or in the validation file.
     """
 
     populated_columns: frozenset[str] = frozenset()
@@ -40,8 +43,8 @@ class InputSummary(msgspec.Struct, frozen=True):
     row_count: int = 0
     weight_totals: WeightTotals = WeightTotals()
     column_forms: frozenset[ColumnForm] = frozenset()
-    class_counts: tuple[int, ...] = (0,) * CLASS_COUNT * WEIGHT_BIN_COUNT
-    validation_positive_count: int = 0
+    class_rows: tuple[DistinctRows, ...] = (DistinctRows(),) * CLASS_COUNT * WEIGHT_BIN_COUNT
+    positive_validation_rows: DistinctRows = DistinctRows()
     unordered_hash: int = 0
 
     def add_values(
@@ -63,21 +66,23 @@ class InputSummary(msgspec.Struct, frozen=True):
         if job.data.weight:
             weights = columns[job.data.weight][~is_held_out]
             totals = totals.add_weights(job, weights)
-        class_counts = count_class_rows(job, labels[~is_held_out], weights)
-        positive_count = int(find_positive_rows(job, labels[is_held_out]).sum())
+        hashes = hash_each_row([columns[name] for name in job.data.input_names])
+        class_rows = count_class_rows(job, hashes[~is_held_out], labels[~is_held_out], weights)
+        held_out = DistinctRows.from_hashes(hashes[is_held_out & find_positive_rows(job, labels)])
         return InputSummary(
             populated_columns,
             join_row_hashes(self.row_hash, self.row_count, row_hash),
             self.row_count + len(labels),
             totals,
-            class_counts=tuple(map(operator.add, self.class_counts, class_counts)),
-            validation_positive_count=self.validation_positive_count + positive_count,
+            class_rows=tuple(map(DistinctRows.add_rows, self.class_rows, class_rows)),
+            positive_validation_rows=self.positive_validation_rows.add_rows(held_out),
             unordered_hash=join_row_hashes(self.unordered_hash, 0, unordered_hash),
         )
 
     def add_validation_file(self, file: "InputSummary") -> "InputSummary":
-        count = self.validation_positive_count + sum(file.class_counts[WEIGHT_BIN_COUNT:])
-        return msgspec.structs.replace(self, validation_positive_count=count)
+        positive_bins = file.class_rows[WEIGHT_BIN_COUNT:]
+        rows = functools.reduce(DistinctRows.add_rows, positive_bins, self.positive_validation_rows)
+        return msgspec.structs.replace(self, positive_validation_rows=rows)
 
     def add_summary(self, later: "InputSummary") -> "InputSummary":
         """Return the summary after the rows of `later`."""
@@ -86,9 +91,10 @@ class InputSummary(msgspec.Struct, frozen=True):
             join_row_hashes(self.row_hash, self.row_count, later.row_hash),
             self.row_count + later.row_count,
             WeightTotals(*map(operator.add, self.weight_totals, later.weight_totals)),
-            class_counts=tuple(map(operator.add, self.class_counts, later.class_counts)),
-            validation_positive_count=self.validation_positive_count
-            + later.validation_positive_count,
+            class_rows=tuple(map(DistinctRows.add_rows, self.class_rows, later.class_rows)),
+            positive_validation_rows=self.positive_validation_rows.add_rows(
+                later.positive_validation_rows
+            ),
             unordered_hash=join_row_hashes(self.unordered_hash, 0, later.unordered_hash),
         )
 

@@ -1,4 +1,4 @@
-"""Compares the banks' row counts of each class with release_bound.py's minimum, on shares.
+"""Compares the banks' distinct rows of each class with release_bound.py's minimum, on shares.
 
 Every bank needs the minimum among the other banks' rows. So each bank limits its count to a cap,
 and the sum must reach the minimum plus that cap, for any one of a few caps. An early release needs
@@ -11,7 +11,7 @@ import numpy as np
 from numpy.typing import ArrayLike
 
 from duotrain.config.job import CrossEntropySpec, Job
-from duotrain.data.class_counts import CLASS_COUNT, WEIGHT_BIN_COUNT
+from duotrain.data.class_counts import CLASS_COUNT, WEIGHT_BIN_COUNT, count_weight_bins
 from duotrain.data.input_summary import InputSummary
 from duotrain.mpc.engine import Engine, T
 from duotrain.ring.types import Floats, Words
@@ -44,7 +44,7 @@ def count_comparison_words(job: Job) -> int:
     has_logits = not is_frozen and job.count_updated_silo_parameters()
     if has_logits or isinstance(job.model.loss, CrossEntropySpec):
         return 0
-    size = (len(FACTORS) * CLASS_COUNT * _count_weight_bins(job) + 1) * len(_CAPS)
+    size = (len(FACTORS) * CLASS_COUNT * count_weight_bins(job) + 1) * len(_CAPS)
     return size * job.get_rules().compares_class_counts
 
 
@@ -57,15 +57,15 @@ def create_comparison_term(
     """
     if not count_comparison_words(job):
         return np.empty(0, np.int64)
-    counts = np.reshape(inputs.class_counts, (CLASS_COUNT, WEIGHT_BIN_COUNT))
+    counts = np.reshape([rows.estimate_count() for rows in inputs.class_rows], (CLASS_COUNT, -1))
     bins = np.arange(WEIGHT_BIN_COUNT)
     relative_weights = np.tril(2.0 ** (bins - bins[:, None]))
     minimums = FACTORS[:, None, None] * release_bound.count_job_minimum(job, training_row_count)
     terms = _encode_fractions(counts @ relative_weights, minimums, silo_count)
     terms[:, counts.cumsum(axis=1) > counts] = _VETO
-    validation_counts = np.array([inputs.validation_positive_count], float)
+    validation_counts = np.array([inputs.positive_validation_rows.estimate_count()], float)
     return np.append(
-        terms[:, :, : _count_weight_bins(job)],
+        terms[:, :, : count_weight_bins(job)],
         _encode_fractions(validation_counts, release_bound.MIN_CLASS_ROW_COUNT, silo_count),
     )
 
@@ -83,10 +83,6 @@ async def compare_class_counts(engine: Engine[T], summed_terms: T) -> T:
 
 def decode_comparison(words: Words) -> ClassComparison:
     return ClassComparison(int((FACTORS * words[1 : 1 + len(FACTORS)]).max()), bool(words[0]))
-
-
-def _count_weight_bins(job: Job) -> int:
-    return WEIGHT_BIN_COUNT if job.data.weight else 1
 
 
 def _encode_fractions(counts: Floats, minimums: ArrayLike, silo_count: int) -> Words:

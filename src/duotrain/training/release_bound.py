@@ -182,6 +182,8 @@ def _compute_bound(job: Job, step: int, training_row_count: int | None) -> Model
     # A model memorizes more with each pass, but not more rows than it has parameters.
     pass_count = max(1, step * batch_size / table_size)
     memorized_count = min(_count_parameters(job), 6 * MIN_CLASS_ROW_COUNT * pass_count**0.2)
+    if job.model.warm_start is not None and MIN_CLASS_ROW_COUNT:
+        memorized_count = _count_parameters(job)  # No public value limits the earlier passes.
     # Few rows span a subspace of the inputs, which the first layer's change shows.
     spanning_count = _ROWS_PER_INPUT * job.get_cut_width() * bool(MIN_CLASS_ROW_COUNT)
     effective_row_count = _count_distinct_rows(job, math.ceil(step_count), table_size)

@@ -55,8 +55,9 @@ def create_job(width=4, hidden_widths=(), data=None, loss=None, validation=None,
     return parse_job(msgspec.toml.encode(table).decode())
 
 
-def summarize_rows(job, labels, weights=None, is_held_out=None):
+def summarize_rows(job, labels, weights=None, is_held_out=None, distinct_count=2**32):
     values = np.zeros((len(job.data.column_names), len(labels)))
+    values[0] = np.arange(len(labels)) % distinct_count
     values[-1] = labels
     if weights is not None:
         values[-2] = weights
@@ -321,19 +322,60 @@ def test_private_profile_needs_no_consent_with_the_default_size():
     assert positive_count > 1.25 * count_job_minimum(job, 2_000_000)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the counts include duplicates")
-def test_copies_of_one_row_do_not_meet_the_class_minimum():
-    """All rows of a class in `summarize_rows` are equal."""
-    assert not compare_counts(create_job(), [1000, 1000]).factor
+@pytest.mark.parametrize(("distinct_count", "expected_factor"), [(1, 0), (249, 0), (250, 1)])
+def test_copies_of_one_row_do_not_meet_the_class_minimum(distinct_count, expected_factor):
+    job, labels = create_job(), np.repeat([1, 0], [1000, 30_000])
+    summary = summarize_rows(job, labels, distinct_count=distinct_count)
+    assert compare_summaries(job, [summary] * 2).factor == expected_factor
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the bound ignores step_offset")
-def test_passes_of_earlier_runs_raise_the_class_minimum():
+def test_copies_of_validation_rows_count_once_for_the_histogram():
+    job, labels = create_job(), np.repeat([1, 0], [1000, 30_000])
+    file = summarize_rows(job, labels, distinct_count=249)
+    summary = summarize_rows(job, labels, is_held_out=labels > 0, distinct_count=249)
+    assert not compare_summaries(job, [summary.add_validation_file(file)] * 2).has_validation_rows
+
+
+@pytest.mark.parametrize("target_std", [1e-3, 1.0, 1e3])
+@pytest.mark.parametrize("outlier", [-300.0, 300.0])
+def test_outlier_target_does_not_meet_the_class_minimum(outlier, target_std):
+    job = create_job(64, [128], loss={"type": "mse", "target_std": target_std})
+    labels = np.random.default_rng(0).normal(size=ROW_COUNT // 2)
+    summary = summarize_rows(job, labels)
+    assert compare_summaries(job, [summary] * 2).factor
+    labels[0] = outlier
+    assert not compare_summaries(job, [summary, summarize_rows(job, labels)]).factor
+
+
+def test_targets_at_the_mean_count_as_a_class():
+    job = create_job(data={"weight": "w"}, loss={"type": "mse"})
+    labels = np.repeat([1, 0], [300, 300])
+    summary = summarize_rows(job, labels, np.ones(len(labels)))
+    assert compare_summaries(job, [summary] * 2).factor == 1
+
+
+@pytest.mark.parametrize("step_offset", [0, 100_000])
+def test_passes_of_earlier_runs_raise_the_class_minimum(step_offset):
     job = create_job(hidden_widths=(128, 128))
-    training = msgspec.structs.replace(job.training, step_offset=100_000)
+    training = msgspec.structs.replace(job.training, step_offset=step_offset)
     model = msgspec.structs.replace(job.model, warm_start="continuation.safetensors")
     continued_job = msgspec.structs.replace(job, training=training, model=model)
-    assert count_job_minimum(continued_job, ROW_COUNT) > count_job_minimum(job, ROW_COUNT)
+    single_job = create_job(hidden_widths=(128, 128), steps=101_000)
+    expected = count_job_minimum(single_job, ROW_COUNT)
+    assert expected > count_job_minimum(job, ROW_COUNT)
+    assert count_job_minimum(continued_job, ROW_COUNT) >= expected
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the counts cover whole classes")
+@pytest.mark.parametrize("is_flag", [False, True], ids=["rare value", "copy of the label"])
+def test_row_that_is_alone_in_its_category_does_not_meet_the_class_minimum(is_flag):
+    job, labels = create_job(), np.repeat([1, 0], [1000, 30_000])
+    values = np.zeros((len(job.data.column_names), len(labels)))
+    values[0], values[1], values[-1] = np.arange(len(labels)), labels * is_flag, labels
+    other_summary = InputSummary().add_values(job, values)
+    values[1, 0] = not is_flag
+    summaries = [InputSummary().add_values(job, values), other_summary]
+    assert not compare_summaries(job, summaries).factor
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="its setup record has no counts")

@@ -34,7 +34,7 @@ from duotrain.system.exit_status import is_transient_error
 from duotrain.system.internal_errors import describe_resource_error
 
 # Part of every cache key. Increase it when a file's layout or the meaning of a cell changes.
-_FORMAT_VERSION = 8
+_FORMAT_VERSION = 9
 _KEY_BYTES = 32
 _NAME_LENGTH = 16
 _SET_FIELD_NAMES = "populated_columns", "column_forms"
