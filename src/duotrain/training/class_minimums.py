@@ -59,7 +59,9 @@ def create_comparison_term(
         return np.empty(0, np.int64)
     counts = np.reshape([rows.estimate_count() for rows in inputs.class_rows], (CLASS_COUNT, -1))
     bins = np.arange(WEIGHT_BIN_COUNT)
-    relative_weights = np.tril(2.0 ** (bins - bins[:, None]))
+    ratios = np.tril(2.0 ** (bins - bins[:, None]))
+    # Light rows hide a heavy one only by their variance, so the smallest ratios count squared.
+    relative_weights = np.minimum(ratios, 4 * ratios**2)
     minimums = FACTORS[:, None, None] * release_bound.count_job_minimum(job, training_row_count)
     terms = _encode_fractions(counts @ relative_weights, minimums, silo_count)
     terms[:, counts.cumsum(axis=1) > counts] = _VETO
