@@ -300,15 +300,18 @@ async def finish_summary(context: TaskContext, engine: Engine[T], port: Paramete
 
 
 def _may_show_curve(model: SplitModel, step: int) -> bool:
-    """An evaluation can be repeated with any model, so even coarse bins would locate a row."""
-    return bool(step) or model.job.model.warm_start is None
+    """An evaluation can be repeated with any model, so even coarse bins would locate a row.
+
+    A run without the setup's class counts may have too few positive rows.
+    """
+    is_trained = bool(step) or model.job.model.warm_start is None
+    return is_trained and model.job.get_rules().compares_class_counts
 
 
 def _takes_curve_bit(model: SplitModel, step: int) -> bool:
     """The dealer knows from the setup whether the validation has enough positive rows."""
     has_histogram = model.hides_logits and count_histograms(model.job) > 0
-    is_compared = model.job.get_rules().compares_class_counts
-    return has_histogram and is_compared and _may_show_curve(model, step)
+    return has_histogram and _may_show_curve(model, step)
 
 
 async def finish_ranking(context: TaskContext, engine: Engine[T], port: ParameterPort[T]) -> None:

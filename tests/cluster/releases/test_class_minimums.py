@@ -4,6 +4,7 @@ import json
 
 import pytest
 
+from cluster.compatibility.archives import extract_run
 from support.cluster_harness import create_table, create_workspace
 from support.fault_injection.runner import create_run
 from support.release_harness import (
@@ -71,3 +72,10 @@ def test_histogram_needs_the_minimum_of_positive_rows(tmp_path, class_row_count,
         assert release_model(run, None) == workspace.run_reference()
         entry = json.loads((run.get_state_directory(OTHER_NAME) / "validation.jsonl").read_text())
     assert (len(entry["curve"]["recall"]) > 1) == has_curve
+
+
+def test_stored_run_without_class_counts_has_no_histogram(tmp_path):
+    workspace = extract_run("0c1e8b0/server_only_interrupted", tmp_path)
+    assert "roc_auc" in workspace.run_cluster()["validation"]
+    entry = json.loads((workspace.run_directory / OTHER_NAME / "validation.jsonl").read_text())
+    assert len(entry["curve"]["recall"]) == 1

@@ -243,6 +243,13 @@ def test_row_counts_by_its_weight_relative_to_the_largest(weights, other_weights
     assert compare_summaries(job, summaries).factor == expected_factor
 
 
+@pytest.mark.parametrize(("weight", "expected_factor"), [(4.0, 8), (16.0, 0)])
+def test_much_lighter_rows_count_by_the_square_of_their_ratio(weight, expected_factor):
+    job, labels = create_job(data={"weight": "w"}), np.repeat([1, 0], [10_000, 30_000])
+    summary = summarize_rows(job, labels, np.append(weight, np.ones(len(labels) - 1)))
+    assert compare_summaries(job, [summary] * 2).factor == expected_factor
+
+
 def test_early_release_needs_the_rows_in_its_own_steps():
     job = create_job(steps=8000)
     terms = RunTerms(job, RunTable(), 800_000)
@@ -337,7 +344,7 @@ def test_copies_of_validation_rows_count_once_for_the_histogram():
 
 
 @pytest.mark.parametrize("target_std", [1e-3, 1.0, 1e3])
-@pytest.mark.parametrize("outlier", [-300.0, 300.0])
+@pytest.mark.parametrize("outlier", [-300.0, 20.0, 300.0])
 def test_outlier_target_does_not_meet_the_class_minimum(outlier, target_std):
     job = create_job(64, [128], loss={"type": "mse", "target_std": target_std})
     labels = np.random.default_rng(0).normal(size=ROW_COUNT // 2)
