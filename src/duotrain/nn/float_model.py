@@ -236,4 +236,13 @@ def _apply_layer_norm(
 def _apply_module(
     module: TorchModule, weights: Floats, inputs: Floats, batch: TrainingBatch | None
 ) -> tuple[Floats, Backward]:
-    return module.forward(weights, inputs, is_training=batch is not None)
+    if batch is not None:
+        return module.forward(weights, inputs, is_training=True)
+    # PyTorch selects its kernels by the shape too. A module may refuse zeros, so rows are repeated.
+    outputs = np.empty((len(inputs), module.out_features))
+    for start in range(0, len(inputs), BLOCK_ROW_COUNT):
+        rows = inputs[start : start + BLOCK_ROW_COUNT]
+        block = np.resize(rows, (BLOCK_ROW_COUNT, inputs.shape[1]))
+        results = module.forward(weights, block, is_training=False)[0]
+        outputs[start : start + len(rows)] = results.reshape(BLOCK_ROW_COUNT, -1)[: len(rows)]
+    return outputs, lambda gradient: module.forward(weights, inputs, is_training=False)[1](gradient)

@@ -27,7 +27,6 @@ def test_logits_do_not_depend_on_the_index_or_the_row_count(tmp_path, width):
         assert len(logits) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="PyTorch selects kernels by shape")
 def test_logits_of_a_module_do_not_depend_on_the_index_or_the_row_count(tmp_path):
     module = {"type": "torch", "factory": "stored_modules:GatedLinear", "out_features": 67}
     layers = [{"type": "linear", "out_features": 300}, module, *list_layers(1)]
