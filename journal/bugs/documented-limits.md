@@ -6,11 +6,9 @@
 
 | Symptom | Cause, and what a fix needs | Test |
 |---|---|---|
-| The bounds can exclude the true metric | The margin ignores a row's norm, and only that row's bank counts it. A fix must sum the count across banks, which changes the summary's format | `test_bounds_enclose_the_metrics_of_rows_with_a_huge_input` |
 | A constant metric never stops a run | Equal bounds that are wider than `min_delta` always allow an improvement. A fix needs the best upper bound in the checkpointed state | `test_constant_metric_with_wide_bounds_stops_the_run` |
 | `release_best` and early stopping can select different steps | One compares estimates, and the other lower bounds. Either change alters which model a job releases | `test_release_best_selects_the_best_step_of_early_stopping` |
 | Banks can run different code for one module | The fingerprint's inputs end at 32. A hash of the captured graph would differ between PyTorch versions | `test_fingerprint_differs_for_code_that_differs_only_on_large_inputs` |
-| Models of 0.1.0 and 0.2.0 keep wrong results | They must keep their scores, and their files lack the facts to correct them, such as the untrained columns | `test_untrained_columns_of_release_0_1_0_are_found_before_a_layer_norm` |
 | ONNX marks rows that `predict` scores | The graph has no arithmetic on text for exponents and offsets | `test_graph_scores_every_notation_that_predict_scores` |
 | `synth` writes other rows without AVX-512 | It uses NumPy's `exp`, `sinh` and `power`. Exact versions would change every published digest. The test imitates another kernel by one unit in the last place | `test_rows_do_not_depend_on_the_rounding_of_the_processor` |
 | A coordinator's resident size rises under faults | Its allocated bytes stay flat, and the allocator keeps freed pages. The test shows only that mechanism | `test_memory_of_a_burst_of_allocations_is_returned` |

@@ -193,3 +193,22 @@ def test_untrained_columns_of_release_0_1_0_are_found_before_a_layer_norm(tmp_pa
     model_path = train_model(tmp_path, OPTIMIZERS[0], True, COLUMNS, **options)
     remove_column_record(model_path)
     assert set(list_neutralized_columns(model_path) or ()) == set(COLUMNS)
+
+
+def test_null_and_populated_column_can_train_equal_weights_before_a_layer_norm(tmp_path):
+    """So the weights cannot replace the record that release 0.1.0 omitted."""
+    first, second, offsets = np.random.default_rng(0).integers(-9, 9, (3, ROW_COUNT)).astype(float)
+    null_columns = {"a": first, "b": second, "age": pa.nulls(ROW_COUNT, pa.float64())}
+    shifted_columns = {"a": first + offsets, "b": second + offsets, "age": offsets}
+    data = {"numeric": ["a", "b", "age"], "log1p": [], "standardize": False, "categorical": {}}
+    layers = [{"type": "layer_norm"}, {"type": "linear", "out_features": 8}]
+    write_job(tmp_path / "job.toml", {"data": data, "model": {"silo": layers}})
+    models = []
+    for index, columns in enumerate([null_columns, shifted_columns]):
+        (directory := tmp_path / str(index) / "data").mkdir(parents=True)
+        table = pa.table(columns | {"is_fraud": (first > second).astype(int)})
+        pyarrow.parquet.write_table(table, directory / "bank.parquet")
+        api.train_reference(tmp_path / "job.toml", directory, directory.parent, steps=20)
+        models.append(read_model(directory.parent / MODEL_FILE_NAME))
+    assert [model.statistics.untrained_columns for model in models] == [("age",), ()]
+    assert len({compute_model_digest(model.tensors) for model in models}) == 1

@@ -1,0 +1,31 @@
+# Rows with huge inputs can put the true metric outside its bounds
+
+**Status.** Open, after one failed attempt.
+
+**Found by.** A reading of the manual of 0c1e8b0, which stated it as a limit.
+
+**Symptom.** With an input of 4,000 whose weights are 0, the metrics of `predict`'s scores lie outside the consortium's bounds. Only the rows' bank is warned.
+
+**Cause.** The servers round a row relative to its norm, and the margin ignores that norm. The actual error also depends on the server weights,
+which no party holds during a validation. So the norm is all that a bank can report then.
+
+**Failed attempt.** Each bank counts its rows whose cut norm exceeds a threshold, and the bounds let those rows take any rank. A prototype in plaintext
+computed these bounds of average precision. Each job had 100,000 synthetic rows with 812 positive ones, four columns and 1,500 Adam steps, and scored its
+training rows. A heavy-tailed column was lognormal with sigma 2, capped at 4,000 and independent of the label.
+
+| Job | Largest norm | Exact | Today's bounds | Threshold 32 | Threshold 128 |
+|---|---|---|---|---|---|
+| Private, normal columns | 6 | 0.294 | 0.291 to 0.299 | The same | The same |
+| Private, one heavy tail | 89 | 0.297 | 0.294 to 0.302 | 0.260 to 0.302 | The same |
+| The same, unstandardized | 4,000 | 0.254 | 0.251 to 0.258 | 0.039 to 0.317 | 0.094 to 0.275 |
+| Cut of 512, normal columns | 30 | 0.271 | 0.268 to 0.275 | The same | The same |
+| Cut of 512, one heavy tail | 522 | 0.255 | 0.253 to 0.258 | 0.134 to 0.263 | 0.208 to 0.258 |
+
+No row of these jobs was outside its margin, so today's bounds held in all five. The threshold widened them up to 37 times, and early stopping decides
+nothing from wide bounds. It also guarantees nothing, because a smaller norm with large weights can exceed the margin, and it shows every bank the
+number of extreme fraud rows. It was not adopted.
+
+**What a fix needs.** After the release, each bank knows its exact `outside_margin_count`. A masked sum of these counts would let every bank withdraw the
+bounds. That is a new kind of record after the export, which every bank must attend, and which was not built. A plain flag would show the servers which bank has such rows.
+
+**Test.** `test_bounds_enclose_the_metrics_of_rows_with_a_huge_input`, which is expected to fail.
