@@ -1,6 +1,6 @@
 # A bank's reply time shows the number of categories
 
-**Status.** Fixed while a bank's steps fit the padded time. The code is not constant-time.
+**Status.** Fixed, also after the processor slows down. The code is not constant-time.
 
 **Found by.** The review of sparse embeddings.
 
@@ -23,4 +23,23 @@ the failure bound. Repeated indexes would equalize the update's arithmetic, but 
 **Cost.** About 15 ms per step of `large-table`, without processor time, also in a replay and in the reference.
 
 **Test.** `tests/unit/training/test_sparse_tables.py::test_reply_times_do_not_depend_on_the_number_of_categories`.
-`test_reply_times_hide_the_categories_after_the_processor_slows_down` shows what remains, and is expected to fail.
+
+## After the processor slows down
+
+**Cause.** The padded time was calibrated once, so on a processor that later became over 25% slower, only batches of many categories exceeded it.
+
+**Fix.** Before each padded section, `SparseTables` times the optimizer on 2,048 constants, and scales the padding by that time over its calibrated one. The factor is
+at least 1, and the probe does not depend on the batch. Timing a whole batch of distinct categories instead would nearly double the cost. Raising the padding after an overrun would itself show that batch.
+
+Two runs of 1,500 batches of 4,096 distinct categories, on a virtual machine with a load of 27 on 32 cores. The fastest 5% of a run stand for a calibration on an idle host.
+
+| | Median slowdown | Median factor of the probe | Overruns without the probe | With it |
+|---|---|---|---|---|
+| Decoding | 1.39, 1.31 | 1.37, 1.23 | 91%, 76% | 4%, 7% |
+| Update | 1.59, 1.43 | 1.39, 1.33 | 93%, 95% | 16%, 9% |
+
+With the calibration under that load, overruns were at most 0.6% either way. The probe does not see a slowdown of only the memory, or one that begins after it.
+
+**Cost.** 0.17 ms per padded section, and 2% to 4% more padding at an unchanged load.
+
+**Test.** `test_reply_times_hide_the_categories_after_the_processor_slows_down`.

@@ -19,6 +19,7 @@ from duotrain.training.time_padding import pad_duration
 MAX_STALE_UPDATE_COUNT = 64
 """After a longer replay, `write_weights` encodes all rows instead of listing the changed ones."""
 CALIBRATION_COUNT = 3
+PROBE_ELEMENT_COUNT, PROBE_REPEAT_COUNT = 2048, 3
 
 
 class SparseGradient(NamedTuple):
@@ -41,6 +42,8 @@ class _Durations(NamedTuple):
 
     decoding_seconds: float
     update_seconds: float
+    probe_seconds: float
+    """Those of `_measure_probe` at the same processor speed."""
 
 
 class SparseTables:
@@ -90,7 +93,7 @@ class SparseTables:
         words = silo_sum[silo.dense_size : silo.term_size]
         if self._decoded and self._decoded[0] == step and np.array_equal(self._decoded[1], words):
             return self._decoded[2]
-        with pad_duration(self._durations.decoding_seconds):
+        with pad_duration(self._durations.decoding_seconds * self._measure_slowdown()):
             gradient = SparseGradient(*silo.decode_sparse_gradient(silo_sum, step))
         self._decoded = step, words.copy(), gradient
         return gradient
@@ -141,7 +144,22 @@ class SparseTables:
     def _pad_update(self) -> contextlib.AbstractContextManager[None]:
         if not self._model.has_sketches:
             return contextlib.nullcontext()
-        return pad_duration(self._durations.update_seconds)
+        return pad_duration(self._durations.update_seconds * self._measure_slowdown())
+
+    def _measure_slowdown(self) -> float:
+        """A busy sibling thread or a lower clock rate increases the processor time of any work."""
+        calibrated_seconds = self._durations.probe_seconds
+        return max(1.0, self._measure_probe() / calibrated_seconds) if calibrated_seconds else 1.0
+
+    def _measure_probe(self) -> float:
+        """Time an update of constants. The minimum omits interrupts and a batch's cache effects."""
+        optimizer, samples = self._model.sparse_optimizer, []
+        values = np.ones(PROBE_ELEMENT_COUNT, np.int64)
+        for _ in range(PROBE_REPEAT_COUNT):
+            state, start_time = optimizer.create_state(np.ones(len(values))), time.thread_time()
+            optimizer.update(state, values, 1, None)
+            samples.append(time.thread_time() - start_time)
+        return min(samples)
 
     @functools.cached_property
     def _durations(self) -> _Durations:
@@ -151,7 +169,8 @@ class SparseTables:
             gradient = SparseGradient(*silo.decode_sparse_gradient(silo_sum, step))
             decoded_time = time.thread_time()
             self._update_rows(gradient, step, None)
-            samples.append((decoded_time - start_time, time.thread_time() - decoded_time))
+            seconds = decoded_time - start_time, time.thread_time() - decoded_time
+            samples.append((*seconds, self._measure_probe()))
         return _Durations(*np.median(samples, axis=0))
 
     def _mark_stale(self, indexes: Words) -> None:

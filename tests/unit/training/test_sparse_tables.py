@@ -207,7 +207,6 @@ def test_reply_times_do_not_depend_on_the_number_of_categories(tmp_path, monkeyp
     assert durations[0][-1] > 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the padding is calibrated once")
 def test_reply_times_hide_the_categories_after_the_processor_slows_down(tmp_path, monkeypatch):
     durations = measure_reply_times(tmp_path, monkeypatch, slowdown_factor=2)
     assert durations[0] == durations[1] == durations[2]
