@@ -221,6 +221,8 @@ class SiloFollower:
                         self._model.job, record.kind, record.step
                     ):
                         self.releases.store_validation(self._describe_release(record))
+                        with contextlib.suppress(DiskFullError):  # Before `index` starts an export.
+                            self.releases.write_changes()
                 self.outputs.add_summary(record.index, released, self.index)
                 self.validations.add_entry(record.attempt, record.step, released)
 

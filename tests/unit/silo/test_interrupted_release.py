@@ -87,3 +87,21 @@ def test_release_is_remembered_on_a_full_disk_and_stored_before_the_model(tmp_pa
         chain.apply_records(follower, [export_index])
         assert model_path.exists()
         assert read_stored_release(chain) == follower.releases.release
+
+
+def test_validation_is_durable_before_an_attempt_can_follow_it(tmp_path):
+    """`apply_release` runs in a thread, and an attempt starts once `index` reaches its parent."""
+    chain = FakeChain(tmp_path, "step", "validation", job=PRIVATE_JOB)
+    indexes_at_write, replace_value = [], StateFile.replace_value
+
+    def record_write(file, value):
+        replace_value(file, value)
+        if file.path.name == release_store.RELEASE_FILE_NAME:
+            indexes_at_write.append(follower.index)
+
+    with chain.open_follower() as follower:
+        chain.apply_records(follower, [0, 1])
+        with mock.patch.object(StateFile, "replace_value", record_write):
+            chain.apply_records(follower, [2])
+        assert (indexes_at_write, follower.index) == ([1], 2)
+    assert read_stored_release(chain).record_hash == compute_record_hash(chain.entries[2].record)
