@@ -1,6 +1,6 @@
 # A helper that had lost its plan history accepted further plans
 
-**Status.** Fixed, unless the serving replicas of all participants are lost too.
+**Status.** Fixed, also if [the banks' copies are lost too](#restored-banks).
 
 **Found by.** A reading of the journal of 6bd944d.
 
@@ -25,5 +25,23 @@ a plan, it is forgotten. The helper does not know a bank's replica count, so it 
 new field.
 
 **Test.** `tests/cluster/slow_banks/test_plan_history.py::test_helper_with_a_lost_history_refuses_a_third_plan` and
-`tests/unit/training/test_plan_history.py`. The loss of every copy is a limit, stated in docs/slow-banks.md:
-`test_loss_of_every_copy_of_the_plans_admits_only_two_more`.
+`tests/unit/training/test_plan_history.py`.
+
+## Restored banks
+
+**Symptom.** If the helper and the banks were all restored or emptied, the open step got two more deferred plans.
+
+**Cause.** A restored file looks current, so a report without plans proved nothing.
+
+**Fix.** Memory cannot be restored. A hello has the first and last step that its process served, and the report is complete only if that process served the previous step. That also excludes a
+spare replica. Other reports still rule plans out. A plan in the helper's file stays admissible, and after a crash the open step's plan is usually there.
+
+Allowing one plan that follows from the chain, such as the previous step's late banks, was rejected on paper. Every step would have to reserve one of its two plans for it, and a step with top-ups needs both.
+
+Two cases remain, and docs/slow-banks.md states them. A helper without its file cannot check an orchestrator's claim that a plan is final, and [refusing it stops the run](final-plan-refused.md).
+A replica that served the previous step cannot know that another one took over in the open step.
+
+**Cost.** If the helper reconnects and most banks have restarted, the first step waits for a late bank unless the helper has stored a plan without it.
+
+**Test.** `tests/simulation/test_lost_plans.py::test_step_gets_no_third_deferred_plan_after_every_copy_is_lost`, which restores the files of real nodes. It replaces a unit test of that name, whose
+empty reports could not say that their banks had restarted. `tests/unit/coordinator/test_final_plan.py` has the rule.

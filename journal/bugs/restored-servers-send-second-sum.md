@@ -10,8 +10,14 @@ and the step then committed with `[62, 26, 16, 24]`. The difference includes the
 **Fix.** A bank remembers the plan of the newest sum whose two seeds it has. It refuses another plan of that step, and first sends the orchestrator the final one, as the helper does.
 The orchestrator adopts it only for the open step and if it knows none, and every bound on plans still applies. Any two plans of a step share a bank.
 
-The plan is not on the bank's disk: that would put an fsync between each sum and the next step. So a second sum is still possible if those banks restart too.
+At first the plan was only in memory, so a second sum was still possible if those banks restarted too. An fsync for every step was not needed to close that:
 
-**Cost.** A bank that lies can choose among the open step's valid plans.
+- If the step had a deferred plan, each bank that stored it writes the final one to `unmasked-plan.v1`, in the background.
+- Otherwise a second plan is a new deferred one, which the helper [does not admit among restarted banks](lost-plan-history.md#restored-banks).
+
+If those banks lose that file too, or stop before they have the seeds and have written it, no party can tell the step from one whose deferred attempt was aborted. The plan without late banks must
+be allowed after such an abort, or a step could never finish. A write before `Done` does not help: it cannot say whether the plan became final, and banks that insist on different plans would deadlock.
+
+**Cost.** A bank that lies can choose among the open step's valid plans. One background `fdatasync` per deferred step at each bank that stores plans, not timed. A step without a deferred plan writes nothing.
 
 **Test.** `tests/simulation/test_lost_plans.py`. The mutants of the servers' final plans now also remove the banks' check, which would hide them.

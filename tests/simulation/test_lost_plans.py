@@ -1,8 +1,13 @@
-"""A step's final plan under `defer`, when both servers lose it."""
+"""A step's plans under `defer`, when both servers lose them."""
 
+import msgspec
 import pytest
 
 from duotrain.coordinator.final_plan import FINAL_PLAN_FILE_NAME
+from duotrain.protocol.failures import PLAN_REFUSAL_REASON
+from duotrain.silo.sums.unmasked_plan import UNMASKED_PLAN_FILE_NAME
+from duotrain.storage.state_file import add_checksum
+from duotrain.training.placement.plan_history import PLANS_FILE_NAME
 from simulation.deferral_schedules import wait_for_uncommitted_sum
 from simulation.mutants import FORGET_UNMASKED_PLAN
 from simulation.scenario import SERVER_NAMES
@@ -31,9 +36,54 @@ def test_banks_keep_the_final_plan_that_both_servers_have_lost():
     lose_final_plan(has_bank_restarts=False)
 
 
-@pytest.mark.xfail(strict=True, raises=ViolationError, reason="a bank keeps it only in memory")
 def test_restarted_banks_keep_the_final_plan_that_both_servers_have_lost():
     lose_final_plan(has_bank_restarts=True)
+
+
+def test_restarted_banks_keep_a_deferred_final_plan_after_the_late_bank_returns():
+    with start_run(straggler_policy="defer", step_count=60) as run:
+        run.advance_by(2)
+        run.stop_node("bank-000.0")
+        wait_for_uncommitted_sum(run)
+        for node in [run.nodes[name] for name in SERVER_NAMES] + run.world.silos[1:]:
+            run.world.crash_node(node, is_power_loss=True)
+        for name in SERVER_NAMES:
+            run.nodes[name].image.write_file(FINAL_PLAN_FILE_NAME, b"")
+        run.restart_node("bank-000.0")
+        run.check_end()
+
+
+def test_step_gets_no_third_deferred_plan_after_every_copy_is_lost():
+    """Restored files are valid, and have no plan of the open step."""
+    with start_run(straggler_policy="defer", step_count=60) as run:
+        run.advance_by(2)
+        run.stop_node("bank-000.0")
+        run.advance_by(4)
+        nodes = [run.nodes[name] for name in SERVER_NAMES] + run.world.silos[1:]
+        for node in nodes:
+            run.world.crash_node(node, is_power_loss=True)
+            node.image.write_file(PLANS_FILE_NAME, add_checksum(msgspec.msgpack.encode([])))
+            for file_name in FINAL_PLAN_FILE_NAME, UNMASKED_PLAN_FILE_NAME:
+                node.image.write_file(file_name, b"")
+        run.run_for(30)
+        assert PLAN_REFUSAL_REASON in run.list_aborts()[-1]
+        assert run.get_awaited_names() == ["bank-000"]
+
+
+def test_consortium_resumes_without_a_deferred_bank_on_its_stored_plan():
+    with start_run(straggler_policy="defer", step_count=60) as run:
+        run.advance_by(2)
+        run.stop_node("bank-000.0")
+        run.advance_by(4)
+        for node in [run.nodes[name] for name in SERVER_NAMES] + run.world.silos[1:]:
+            run.world.crash_node(node, is_power_loss=True)
+        run.advance_by(4, timeout_seconds=30)
+
+
+def test_step_without_a_deferred_plan_writes_no_plan_at_a_bank():
+    with start_run(straggler_policy="defer", step_count=8) as run:
+        run.check_end()
+        assert not any(node.image.read_file(UNMASKED_PLAN_FILE_NAME) for node in run.world.silos)
 
 
 def test_the_schedule_gives_a_second_sum_without_the_banks_check():

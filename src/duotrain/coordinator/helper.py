@@ -29,7 +29,7 @@ from duotrain.ring.prg import Seed
 from duotrain.runtime.links import ExclusiveLink
 from duotrain.runtime.options import NodeOptions
 from duotrain.system.concurrency import discard_futures, run_first
-from duotrain.training.placement.plan_history import PlanHistory, PlanReport
+from duotrain.training.placement.plan_history import PlanHistory, SiloReport, create_silo_report
 from duotrain.training.placement.topology import MAX_WORKER_WEIGHT
 from duotrain.training.programs import UPDATE_KINDS
 from duotrain.training.schedule import ChainHead
@@ -248,8 +248,8 @@ class Helper:
     def _admit_plan(self, attempt: messages.Attempt, is_plan_final: bool) -> bool:
         """An orchestrator that has lost the step's final plan gets it before the refusal.
 
-        A final plan has no alternative, so a connected silo that lost its plans does not block it.
-        The bounds need a surviving copy anyway: an emptied silo reports no plan after reconnecting.
+        A final plan has no alternative, so a connected silo that may have lost its plans does not
+        block it.
         """
         context, layout = self._context, self._context.silos.layout
         if attempt.kind == "step":
@@ -257,9 +257,10 @@ class Helper:
             if final_counts is not None and final_counts != attempt.row_counts:
                 context.peer.send(messages.FinalPlan(attempt.step, attempt.debts, final_counts))
                 return False
-        reports = self._list_plan_reports() if self._may_lack_plans(attempt.step) else None
+        step = attempt.step
+        reports = self._list_plan_reports(step) if self._may_lack_plans(step) else None
         if reports and is_plan_final:
-            reports = [(silo_index, report or []) for silo_index, report in reports]
+            reports = [report._replace(is_complete=True) for report in reports]
         return admit_attempt(self._plans, layout, attempt, context.ledger.head, reports)
 
     def _check_decision(self, attempt_id: bytes) -> None:
@@ -325,18 +326,21 @@ class Helper:
 
     def _may_lack_plans(self, step: int) -> bool:
         """After a rewind, the silos also have plans of a later step than the session's first."""
-        reports = self._list_plan_reports() if self._context.ledger.run.rewind_count else []
-        reported_steps = {entry.step for _, report in reports for entry in report or ()}
+        reports = self._list_plan_reports(step) if self._context.ledger.run.rewind_count else []
+        reported_steps = {entry.step for report in reports for entry in report.plans}
         return step == self._resumed_step or step in reported_steps
 
-    def _list_plan_reports(self) -> list[tuple[int, PlanReport]]:
+    def _list_plan_reports(self, step: int) -> list[SiloReport]:
         """Only a session's first step can have an earlier sum: sums follow the parent's commit."""
         silos = self._context.silos
         hellos = [
             *silos.roster.hellos.items(),
             *((x.silo_index, x.hello) for x in silos.iterate_links()),
         ]
-        return [(silo_index, hello.deferred_plans) for silo_index, hello in hellos]
+        return [
+            create_silo_report(index, hello.deferred_plans, hello.served_steps, step)
+            for index, hello in hellos
+        ]
 
     def _request_weights(self) -> None:
         balancer = self._context.workers.balancer

@@ -22,6 +22,8 @@ from duotrain.system.concurrency import run_first
 
 HALT_TIMEOUT_SECONDS = 5.0
 """Covers a reconnection's backoff and handshake at any round trip below about a second."""
+CLEARED_REPLICA_TIMEOUT_SECONDS = 10.0
+"""A replica that missed its bank's failed check waits this long for one that has cleared it."""
 
 
 class SiloAdmission:
@@ -35,6 +37,7 @@ class SiloAdmission:
         self._halt_messages: list[messages.BaseMessage] = []
         self._informed_replicas: set[NodeKey] = set()
         self._failure_reports: dict[tuple[str, bytes, bytes], Connection] = {}
+        self._cleared_names: set[str] = set()
 
     async def serve_silo(self, connection: Connection) -> None:
         node = self._node
@@ -50,6 +53,8 @@ class SiloAdmission:
                 self.handle_failure_reports()
         try:
             await run_first(self._wait_for_session(connection), connection.wait_closed())
+            if failure := self._find_cleared_failure(connection):
+                await self._require_clearing(connection, failure)
             if node.shutdown.has_model(connection):
                 node.shutdown.finish_replica(connection)
             elif self.registry is not None and not connection.is_closed:
@@ -97,6 +102,30 @@ class SiloAdmission:
             if not setup or is_in_roster(setup, name, table_digest):
                 node.range_checks.handle_result(connection, connection.hello.failed_check)
         self._failure_reports.clear()
+
+    def _find_cleared_failure(self, silo: Connection) -> messages.FailedCheck | None:
+        """Return the failure that the silo's bank reported, until its record has committed."""
+        ledger, hello = self._node.ledger, silo.hello
+        failure = self._node.range_checks.file.find_cleared_failure(silo.peer_name)
+        if not failure or hello.failed_check or silo.is_closed or self.registry is None:
+            return None
+        setup, record = ledger.get_latest("setup"), ledger.get_latest("step", "validation")
+        if not setup or (record and record.index >= failure.index):
+            return None
+        return failure if is_in_roster(setup, silo.peer_name, hello.table_digest) else None
+
+    async def _require_clearing(self, silo: Connection, failure: messages.FailedCheck) -> None:
+        """The failure applies again unless some replica of the silo's bank has cleared it."""
+        changes, name = self._node.changes, silo.peer_name
+        if silo.hello.cleared_check_index >= failure.index:
+            self._cleared_names.add(name)
+            changes.notify()
+        await changes.wait_with_timeout(
+            lambda: name in self._cleared_names, CLEARED_REPLICA_TIMEOUT_SECONDS
+        )
+        if name not in self._cleared_names and not silo.is_closed:
+            silo.send(messages.UnclearedCheck(failure.index))
+            self._node.range_checks.handle_result(silo, failure)
 
     def disconnect_silos(self) -> None:
         if self.registry is not None:

@@ -20,7 +20,7 @@ from duotrain.protocol.messages import NONCE_BYTES, Announce, Attempt
 from duotrain.protocol.top_ups import is_valid_top_up
 from duotrain.ring.prg import Seed
 from duotrain.training.model import SplitModel
-from duotrain.training.placement.plan_history import PlanHistory, PlanReport
+from duotrain.training.placement.plan_history import PlanHistory, SiloReport
 from duotrain.training.placement.run_layout import RunLayout
 from duotrain.training.placement.topology import (
     MAX_WORKER_WEIGHT,
@@ -122,7 +122,7 @@ def admit_attempt(
     layout: RunLayout,
     attempt: Attempt,
     head: Record | None,
-    reports: Iterable[tuple[int, PlanReport]] | None = None,
+    reports: Iterable[SiloReport] | None = None,
 ) -> bool:
     """Return whether the step's earlier attempts leave room for a plan that passed `check_plan`."""
     if attempt.kind != "step" or layout.job.training.straggler_policy == "wait":

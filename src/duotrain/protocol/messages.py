@@ -17,7 +17,7 @@ from duotrain.config.run_rules import SETUP_VERSION, SetupVersionNumber
 from duotrain.protocol.nodes import NodeId
 from duotrain.ring.prg import FINGERPRINT_BYTES, SEED_BYTES
 from duotrain.training.continued_runs.sealed_state import StateOrigin
-from duotrain.training.placement.plan_history import PlanReport
+from duotrain.training.placement.plan_history import PlanReport, StepRange
 from duotrain.training.placement.topology import CHUNK_ROW_COUNT
 from duotrain.training.schedule import Kind
 
@@ -149,6 +149,12 @@ class WorkerHello(BaseMessage, frozen=True):
     worker_index: int
 
 
+class UnclearedCheck(BaseMessage, frozen=True):
+    """Coordinator to a silo: its bank reported a FailedCheck at `index`, and has not cleared it."""
+
+    index: Index
+
+
 class SiloHello(BaseMessage, frozen=True):
     """A silo to each coordinator. table_digest is keyed with a secret of the silo. export_hash is
     the hash of the record whose model the silo's files are known to hold, or empty. applied_index
@@ -177,6 +183,10 @@ class SiloHello(BaseMessage, frozen=True):
     """The attempt ID of the newest entry of validation.jsonl, or empty."""
     setup_hash: bytes = b""
     """The hash of the first record of the chain of head, or empty if unknown."""
+    cleared_check_index: int = 0
+    """The record index of the failed check that this replica's operator cleared last, or 0."""
+    served_steps: StepRange | None = None
+    """The first and the last step for which this process got an attempt, under `defer`."""
 
 
 class SetupVersion(BaseMessage, frozen=True):
@@ -553,5 +563,5 @@ ControlMessage = (
     | WorkerWeights | Echo | RoundTrip | ProbeLinks | LinkReport | Members | Progress | Traffic
     | SessionConfig | Subscribe | RecordDelivery | PayloadRequest | ReleasedHalf | Applied | Done
     | SetupVersion | OwnMetrics | FinalizePlan | FinalPlan
-    | CheckShare | ChecksPassed | FailedCheck
+    | CheckShare | ChecksPassed | FailedCheck | UnclearedCheck
 )  # fmt: skip

@@ -11,7 +11,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from duotrain.config.run_table import RunId
-from duotrain.errors import ConfigError, CorruptFileError, StorageError, quote_claim
+from duotrain.errors import ConfigError, CorruptFileError, DiskFullError, StorageError, quote_claim
 from duotrain.monitoring.monitor import Monitor
 from duotrain.protocol.messages import Attempt, FailedCheck
 from duotrain.storage.atomic_file import PRIVATE_MODE, sync_path
@@ -26,7 +26,7 @@ from duotrain.training.schedule import Kind
 
 FAILED_CHECK_FILE_NAME = "failed-check.v1"
 _CLEARED_PREFIX = "cleared-check.v1."
-"""The name of an empty file, before the record index of the failure that was cleared last."""
+"""Precedes the record index in the name of the file with the failure that was cleared last."""
 _MARKER_SUFFIX = re.compile(r"\.([0-9]+)\.((?:[0-9a-f]{2})*)-((?:[0-9a-f]{2})*)")
 """On a full disk, the name of an empty marker file has the record index and the RunId."""
 
@@ -35,6 +35,7 @@ class _Content(NamedTuple):
     failure: FailedCheck
     reporter_name: str
     run_id: RunId = RunId()
+    later_reporter_names: tuple[str, ...] = ()
 
 
 def read_failed_check(
@@ -46,6 +47,10 @@ def read_failed_check(
     """
     content = _read_content(state_directory, party_name, run_id)
     return None if content is None else (content.failure, content.reporter_name)
+
+
+def _list_reporters(content: _Content) -> tuple[str, ...]:
+    return tuple(sorted({content.reporter_name, *content.later_reporter_names}))
 
 
 def _get_file(state_directory: Path) -> StateFile[_Content]:
@@ -97,8 +102,12 @@ class FailedCheckFile:
         self._file = _get_file(state_directory)
         self._monitor = monitor
         self._run_id = RunId()
+        self._later_reporter_names: tuple[str, ...] = ()
+        self.cleared_index = read_cleared_index(state_directory)
+        cleared_path = state_directory / f"{_CLEARED_PREFIX}{self.cleared_index}"
+        self._cleared = StateFile(cleared_path, _Content).read_cached_value()
         if stored := _read_content(state_directory, monitor.party_name, get_run_id()):
-            self.failure, self._reporter_name, self._run_id = stored
+            self.failure, self._reporter_name, self._run_id, self._later_reporter_names = stored
         elif get_run_id().run_hash:
             # Another run's file would count again if this node lost its chain or head.
             _remove_failure_files(state_directory)
@@ -106,13 +115,24 @@ class FailedCheckFile:
     def record_failure(self, failure: FailedCheck, reporter_name: str) -> bool:
         """Store and log the failure and return True, unless it or an earlier one is known."""
         if self.failure is not None and self.failure.index <= failure.index:
+            if reporter_name not in (self._reporter_name, *self._later_reporter_names):
+                self._later_reporter_names += (reporter_name,)
+                self._write_failure(self.failure)
             return False
+        if self.failure is not None:
+            self._later_reporter_names += (self._reporter_name,)
+        elif self._cleared and self._cleared.failure.index == failure.index:
+            self._later_reporter_names = _list_reporters(self._cleared)
         self.failure, self._reporter_name = failure, reporter_name
         self._monitor.record_event(
             "failed_check", index=failure.index, party=reporter_name, reason=failure.reason
         )
         self._run_id = self._get_run_id()
-        content = _Content(failure, reporter_name, self._run_id)
+        self._write_failure(failure)
+        return True
+
+    def _write_failure(self, failure: FailedCheck) -> None:
+        content = _Content(failure, self._reporter_name, self._run_id, self._later_reporter_names)
         try:
             self._file.replace_value(content)
         except StorageError:
@@ -122,7 +142,13 @@ class FailedCheckFile:
             with contextlib.suppress(OSError):
                 path.with_name(f"{path.name}.{failure.index}.{run_text}").touch(PRIVATE_MODE)
                 sync_path(path.parent)
-        return True
+
+    def find_cleared_failure(self, reporter_name: str) -> FailedCheck | None:
+        """Return this run's failure that was cleared last, if `reporter_name` had reported it."""
+        cleared = self._cleared
+        if cleared is None or cleared.run_id.differs_from(self._get_run_id()):
+            return None
+        return cleared.failure if reporter_name in _list_reporters(cleared) else None
 
     def find_own_failure(self) -> tuple[FailedCheck, str] | None:
         """Return the failure and its reporter, unless the file has turned out as another run's."""
@@ -144,7 +170,7 @@ class FailedCheckFile:
 
 
 def clear_failed_check(state_directory: Path) -> bool:
-    """Replace the stored failure with its record index, and return whether there was one."""
+    """Mark the stored failure as cleared, and return whether there was one."""
     if not (state_directory / LOCK_FILE_NAME).is_file():
         raise ConfigError(f"{state_directory} is not a node's state directory; check the path")
     with translate_os_errors(state_directory / FAILED_CHECK_FILE_NAME):
@@ -152,8 +178,11 @@ def clear_failed_check(state_directory: Path) -> bool:
         if content := _read_content(state_directory, "", RunId()):
             for path in _find_cleared_indexes(state_directory):
                 path.unlink()
-            (state_directory / f"{_CLEARED_PREFIX}{content.failure.index}").touch(PRIVATE_MODE)
+            cleared_path = state_directory / f"{_CLEARED_PREFIX}{content.failure.index}"
+            cleared_path.touch(PRIVATE_MODE)
             sync_path(state_directory)
+            with contextlib.suppress(DiskFullError):
+                StateFile(cleared_path, _Content).replace_value(content)
     return _remove_failure_files(state_directory)
 
 

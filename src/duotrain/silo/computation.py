@@ -26,7 +26,7 @@ from duotrain.silo.open_attempts import AnnouncedIndexes, OpenAttempts
 from duotrain.silo.session_configs import check_session_configs, get_table_counts
 from duotrain.silo.state_files.plan_writer import PlanWriter
 from duotrain.silo.sums.released_sums import ReleasedSums
-from duotrain.silo.sums.unmasked_plan import UnmaskedPlan
+from duotrain.silo.sums.unmasked_plan import ChainId, UnmaskedPlan
 from duotrain.system.concurrency import (
     create_thread_pool,
     run_all,
@@ -57,7 +57,7 @@ class SiloComputation:
         self._plan_writer = plan_writer
         self._metrics_pool = create_thread_pool(1, "metrics")
         self._sums = ReleasedSums(node.model, node.changes, ())
-        self._unmasked_plan = UnmaskedPlan()
+        self.unmasked_plan = UnmaskedPlan(node.options.state_directory, plans, self._get_chain_id)
         self._announced = AnnouncedIndexes()
         self._attempts: OpenAttempts | None = None
 
@@ -101,6 +101,9 @@ class SiloComputation:
             self._attempts = None
             attempts.close_all()
 
+    def _get_chain_id(self) -> ChainId:
+        return self._node.follower.heads.setup_hash, self._node.options.consortium.run.rewind_count
+
     def _create_context(self, table_sizes: list[int], held_out_counts: list[int]) -> SiloContext:
         node = self._node
         options, silo_index = node.options, self._settings.silo_index
@@ -135,7 +138,7 @@ class SiloComputation:
             node.changes,
             options,
             self._plans,
-            self._unmasked_plan,
+            self.unmasked_plan,
             self._sums,
             self._plan_writer,
             node.files,
@@ -148,7 +151,7 @@ class SiloComputation:
         if not (message.is_validation and self._node.model.refined_class_count):
             self._sums.handle_message(server_index, message, payload)
             if (masked := self._sums.find_sum(message.attempt_id)) and masked.get_seeds():
-                self._unmasked_plan.record_seeds(message.attempt_id)
+                self.unmasked_plan.record_seeds(message.attempt_id)
         elif self._attempts:
             self._attempts.add_summary_part(server_index, message, payload)
 

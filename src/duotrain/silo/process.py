@@ -180,6 +180,7 @@ class Silo:
         loops: list[Awaitable[VersionChange | None]] = [
             run_sessions(),
             computation.run_executors(),
+            computation.unmasked_plan.write_plans(self._sync_pool),
             self._end_run(inputs, is_finished),
             sync_heads(heads, options.state_directory, node.changes, self._sync_pool),
             retry_write_periodically(node.monitor, node.write_changes),
@@ -222,6 +223,8 @@ class Silo:
             deferred_plans=self._plans.get_report() if follower.heads.head else None,
             setup_hash=follower.heads.setup_hash,
             state_origin=follower.state.origin,
+            cleared_check_index=self._node.checks.file.cleared_index,
+            served_steps=self._plans.served_steps,
         )
 
     def _broadcast(self, message: messages.BaseMessage) -> None:

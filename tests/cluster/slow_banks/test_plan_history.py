@@ -7,6 +7,7 @@ import pytest
 from duotrain.commit.record import SERVER_NAMES
 from duotrain.coordinator.final_plan import FINAL_PLAN_FILE_NAME
 from duotrain.protocol.failures import PLAN_REFUSAL_REASON
+from duotrain.silo.sums.unmasked_plan import UNMASKED_PLAN_FILE_NAME
 from duotrain.training.placement.plan_history import PLANS_FILE_NAME, PlanHistory
 from duotrain.training.placement.run_layout import RunLayout
 from support.cluster_harness import create_workspace
@@ -75,6 +76,9 @@ def test_helper_with_a_lost_history_refuses_a_third_plan(tmp_path, disk_state):
                 (directory / PLANS_FILE_NAME).unlink()
                 for name in SERVER_NAMES:  # In the substituted history, no attempt has completed.
                     (run.get_state_directory(name) / FINAL_PLAN_FILE_NAME).unlink(missing_ok=True)
+                for name in run.silo_names:
+                    path = run.get_state_directory(name) / UNMASKED_PLAN_FILE_NAME
+                    path.unlink(missing_ok=True)
                 if disk_state == "empty":
                     shutil.rmtree(directory)
                 elif disk_state == "corrupt":

@@ -47,6 +47,7 @@ BETWEEN_COORDINATORS = {
 COORDINATOR_TO_SILO = {
     **dict.fromkeys(["CheckShare", "RecordDelivery"], "new"),
     "SessionConfig": "resumed",
+    "UnclearedCheck": None,
     "CompactPlan": None,  # Below `Connection.send`, so a test sees it only if it injects one.
     **dict.fromkeys(
         ["Waiting", "DiskFault", "ReleasedHalf", "FailedCheck", "Finish", "SetupVersion"]

@@ -50,23 +50,51 @@ def test_training_waits_for_a_deferred_bank_after_a_clearing(tmp_path, server_na
         assert run.read_chain("helper").entries[-1].record == head
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only one replica stores the failure")
-def test_replica_that_missed_a_failed_check_does_not_clear_it_for_its_bank(tmp_path):
+def restart_after_the_servers_clearing(run, first_reporter_name=None):
+    """The last bank stores a failure and stays down. Return the head and that bank's name."""
+    run.advance_to(1)
+    run.stop_nodes(*run.nodes)
+    head, bank_name = run.read_chain("helper").entries[-1].record, run.silo_names[-1]
+    for name in *SERVER_NAMES, bank_name:
+        file = FailedCheckFile(run.get_state_directory(name), mock.Mock(party_name=name))
+        for reporter_name in first_reporter_name or bank_name, bank_name:
+            file.record_failure(FailedCheck(head.index + 1, "injected failure"), reporter_name)
+    for name in SERVER_NAMES:
+        clear_failed_check(run.get_state_directory(name))
+    run.control.set_step_limit(head.step + 1)
+    run.start_nodes(*(name for name in run.nodes if name != bank_name))
+    return head, bank_name
+
+
+@pytest.mark.parametrize("first_reporter_name", [None, "orchestrator"])
+def test_replica_that_missed_a_failed_check_does_not_clear_it_for_its_bank(
+    tmp_path, first_reporter_name
+):
     with start_run(create_workspace(tmp_path, (400, 200))) as run:
-        run.advance_to(1)
-        run.stop_nodes(*run.nodes)
-        head, bank_name = run.read_chain("helper").entries[-1].record, run.silo_names[-1]
-        for name in *SERVER_NAMES, bank_name:
-            file = FailedCheckFile(run.get_state_directory(name), mock.Mock(party_name=name))
-            file.record_failure(FailedCheck(head.index + 1, "injected failure"), bank_name)
-        for name in SERVER_NAMES:
-            clear_failed_check(run.get_state_directory(name))
-        run.control.set_step_limit(head.step + 1)
-        run.start_nodes(*(name for name in run.nodes if name != bank_name))
-        replica = run.nodes[run.start_copy(bank_name)]
+        head, bank_name = restart_after_the_servers_clearing(run, first_reporter_name)
+        for node in run.nodes.values():
+            node.is_supervised = False
+        replica = run.nodes[replica_name := run.start_copy(bank_name)]
 
         def has_trained():
             return run.get_reported_step() > head.step
 
         run.wait_until(lambda: has_trained() or replica.process.poll(), "a step or a halt")
         assert not has_trained()
+        assert "clear-failure" in run.wait_for_failure(replica_name)
+        assert clear_failed_check(run.get_state_directory(replica_name))
+
+
+def test_replica_that_missed_a_failed_check_joins_beside_one_that_has_cleared_it(tmp_path):
+    with start_run(create_workspace(tmp_path, (400, 200))) as run:
+        head, bank_name = restart_after_the_servers_clearing(run)
+        assert clear_failed_check(run.get_state_directory(bank_name))
+        run.start_nodes(bank_name)
+        replica_name = run.start_copy(bank_name, replica=1)
+
+        def has_applied_next_step():
+            status = read_node_status(run.get_state_directory(replica_name))
+            return status and (status.committed_step or 0) > head.step
+
+        run.wait_until(has_applied_next_step, "the next step at replica 1")
+        assert not run.read_events(replica_name, "failed_check")

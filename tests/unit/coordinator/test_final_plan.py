@@ -9,7 +9,11 @@ from duotrain.commit.pending_writes import PendingWrites
 from duotrain.coordinator.final_plan import FINAL_PLAN_FILE_NAME, FinalPlanStore
 from duotrain.protocol.messages import FinalPlan
 from duotrain.storage.state_file import StateFile
-from duotrain.training.placement.plan_history import PLANS_FILE_NAME, PlanHistory
+from duotrain.training.placement.plan_history import (
+    PLANS_FILE_NAME,
+    PlanHistory,
+    create_silo_report,
+)
 from duotrain.training.placement.run_layout import RunLayout
 from support.data_fixtures import create_job
 
@@ -80,9 +84,20 @@ def test_deferred_plans_without_a_setup_hash_still_count(tmp_path):
     )
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="a restored file looks current")
-def test_step_gets_no_third_deferred_plan_after_every_copy_is_lost(tmp_path):
+@pytest.mark.parametrize(
+    ("steps", "is_admitted"),
+    [((), False), ((7, 8), False), ((4, 5), False), ((6,), True), ((4, 7), True)],
+)
+def test_only_silos_that_served_the_previous_step_show_that_a_step_had_no_plans(
+    tmp_path, steps, is_admitted
+):
     fill_deferred_plans(PlanHistory(tmp_path))
     (tmp_path / PLANS_FILE_NAME).unlink()
-    restored_reports = [(silo_index, []) for silo_index in range(4)]
-    assert not PlanHistory(tmp_path).admit_plan(LAYOUT, 7, [], COUNTS, restored_reports)
+    silo_plans = PlanHistory()
+    for step in steps:
+        assert silo_plans.admit_plan(LAYOUT, step, [], LAYOUT.get_base_counts(step, []))
+    reports = [
+        create_silo_report(silo_index, silo_plans.get_report(), silo_plans.served_steps, 7)
+        for silo_index in range(4)
+    ]
+    assert PlanHistory(tmp_path).admit_plan(LAYOUT, 7, [], COUNTS, reports) == is_admitted

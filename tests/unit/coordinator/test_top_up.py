@@ -1,14 +1,12 @@
 """What the helper, the silos and the workers refuse of an orchestrator's top-up."""
 
-import itertools
-
 import pytest
 from msgspec.structs import replace
 
 from duotrain.protocol.messages import Attempt
 from duotrain.protocol.top_ups import can_keep_terms, is_valid_top_up, must_store_plan
 from duotrain.training.model import SplitModel
-from duotrain.training.placement.plan_history import PlanHistory
+from duotrain.training.placement.plan_history import PlanHistory, SiloReport
 from duotrain.training.placement.run_layout import RunLayout
 from support.data_fixtures import create_job
 
@@ -77,11 +75,10 @@ def test_helper_without_plans_needs_the_report_of_a_silo_that_stored_one(late_si
     storing_silos = list_storing_silos(layout, counts)
     assert storing_silos == [index for index in range(end_index) if index not in late_silos]
     other_counts = PlanHistory().choose_plan(layout, 1, [], [7])
-    reports = [(index, []) for index in range(24) if index not in storing_silos]
+    all_reports = [SiloReport(index, [], True) for index in range(24)]
+    reports = [report for report in all_reports if report.silo_index not in storing_silos]
     assert not PlanHistory().admit_plan(layout, 1, [], other_counts, reports)
-    assert PlanHistory().admit_plan(
-        layout, 1, [], other_counts, zip(range(24), itertools.repeat([]))
-    )
+    assert PlanHistory().admit_plan(layout, 1, [], other_counts, all_reports)
 
 
 def test_every_silo_stores_its_plans_in_a_job_without_top_ups():

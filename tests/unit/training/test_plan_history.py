@@ -8,7 +8,7 @@ from duotrain.data.batching.deferral import plan_step
 from duotrain.data.synthetic.generator import divide_rows
 from duotrain.errors import StorageError
 from duotrain.storage import state_file
-from duotrain.training.placement.plan_history import PLANS_FILE_NAME, PlanHistory
+from duotrain.training.placement.plan_history import PLANS_FILE_NAME, PlanHistory, SiloReport
 from duotrain.training.placement.run_layout import RunLayout
 from support.data_fixtures import create_job
 
@@ -39,7 +39,7 @@ def create_reports(late_sets, silo_indexes=range(14)):
     history = PlanHistory()
     for late_silos in late_sets:
         assert admit_plan(history, *late_silos)
-    return [(index, history.get_report()) for index in silo_indexes]
+    return [SiloReport(index, history.get_report(), True) for index in silo_indexes]
 
 
 def test_lost_history_admits_no_plan_that_it_had_ruled_out(tmp_path):
@@ -68,7 +68,7 @@ def test_deferral_waits_while_the_silos_without_a_report_could_have_run_a_top_up
     layout = RunLayout(JOB, [1000] * 40, 1)
     counts = PlanHistory().choose_plan(layout, 1, [], {39})
     for absent_count, expected in (2, True), (3, False):
-        reports = [(index, []) for index in range(absent_count, 40)]
+        reports = [SiloReport(index, [], True) for index in range(absent_count, 40)]
         assert PlanHistory().admit_plan(layout, 1, [], counts, reports) == expected
 
 

@@ -7,8 +7,10 @@ waiting, and a run without late silos writes nothing.
 
 A sum exists only once the helper and the silos that compute in it have stored its plan. The
 helper cannot tell a restored file from a current one, so each session also takes the silos' copies
-into account. Few silos compute in a top-up, so it needs most of the largest ones as witnesses.
-Where those compute, small silos keep the plan only in memory; see `must_store_plan`.
+into account. A silo's file may be restored too, so only a process that served the step before can
+report that it had no further plans. Few silos compute in a top-up, so it needs most of the largest
+ones as witnesses. Where those compute, small silos keep the plan only in memory; see
+`must_store_plan`.
 """
 
 import contextlib
@@ -16,7 +18,7 @@ import functools
 import itertools
 from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from pathlib import Path
-from typing import Annotated, cast
+from typing import Annotated, NamedTuple, cast
 
 import msgspec
 import numpy as np
@@ -51,6 +53,25 @@ class _Entry(msgspec.Struct, frozen=True, array_like=True):
 
 PlanReport = list[_Entry] | None
 """A silo's stored plans, or None if it may have lost some."""
+StepRange = tuple[int, int]
+"""The first and the last step."""
+
+
+class SiloReport(NamedTuple):
+    """Any replica's `plans` can rule a plan out. With `is_complete`, it had no others."""
+
+    silo_index: int
+    plans: list[_Entry]
+    is_complete: bool
+
+
+def create_silo_report(
+    silo_index: int, plans: PlanReport, served_steps: StepRange | None, step: int
+) -> SiloReport:
+    """An earlier process may have had plans of the first served step, and another replica those
+    of a step whose parent this one did not serve."""
+    covers_step = served_steps is not None and served_steps[0] < step <= served_steps[1] + 1
+    return SiloReport(silo_index, plans or [], plans is not None and covers_step)
 
 
 class PlanHistory:
@@ -72,10 +93,12 @@ class PlanHistory:
         self._entries: list[_Entry] = []
         self._written_entries: list[_Entry] = []
         self._is_corrupt = False
+        self.served_steps: StepRange | None = None
+        """Those of this object's calls of `admit_plan`. They are not stored."""
         if state_directory is not None:
             self._file = StateFile(state_directory / PLANS_FILE_NAME, list[_Entry])
             try:
-                self._entries = self._file.read_value() or []
+                self._entries = self._written_entries = self._file.read_value() or []
             except CorruptFileError:
                 self._is_corrupt = True
 
@@ -102,20 +125,21 @@ class PlanHistory:
         step: int,
         debts: Sequence[int],
         counts: Sequence[int],
-        reports: Iterable[tuple[int, PlanReport]] | None = None,
+        reports: Iterable[SiloReport] | None = None,
     ) -> bool:
         """Record a plan that passed `check_counts`. Return False if its attempt must not run.
 
-        Pass reports, with their silo indexes, if this history may lack plans of the step.
+        Pass reports if this history may lack plans of the step.
         """
         counts = list(counts)
+        self.served_steps = (self.served_steps[0] if self.served_steps else step), step
         if counts == layout.get_base_counts(step, debts):
             return True
-        reported = [] if reports is None else _list_reported_plans(layout, step, debts, reports)
+        reported, is_complete = _list_reported_plans(layout, step, debts, reports)
         if counts in self._list_plans(step, debts):
             # A restore in place can leave another run's file, which never saw the reported plans.
-            return _can_add_plan(layout, counts, reported or ())
-        if reported is None or not self.is_admissible(layout, step, debts, counts, reported):
+            return _can_add_plan(layout, counts, reported)
+        if not is_complete or not self.is_admissible(layout, step, debts, counts, reported):
             return False
         entries = [*self._entries, _Entry(step, list(debts), counts, self._get_setup_hash())]
         if self._is_durable:
@@ -132,6 +156,9 @@ class PlanHistory:
         plan, written_ids = (step, [*debts], [*counts]), set(map(id, self._written_entries))
         entries = (entry for entry in self._list_own_entries() if id(entry) not in written_ids)
         return any((entry.step, entry.debts, entry.counts) == plan for entry in entries)
+
+    def has_written_step(self, step: int) -> bool:
+        return any(entry.step == step for entry in self._written_entries)
 
     def create_file(self) -> None:
         """Call at a silo's start, because `write_file` cannot create one on a full disk."""
@@ -224,16 +251,18 @@ def _can_add_plan(layout: RunLayout, counts: list[int], plans: Iterable[list[int
 
 
 def _list_reported_plans(
-    layout: RunLayout, step: int, debts: Sequence[int], reports: Iterable[tuple[int, PlanReport]]
-) -> list[list[int]] | None:
-    """Return None if the silos without a report could have run a plan of the step on their own."""
+    layout: RunLayout, step: int, debts: Sequence[int], reports: Iterable[SiloReport] | None
+) -> tuple[list[list[int]], bool]:
+    """Also return whether every possible plan of the step has a silo with a complete report."""
+    if reports is None:
+        return [], True
     silo_count = len(layout.table_sizes)
     key, unreported_silos = (step, list(debts), silo_count), set(range(silo_count))
     plans: list[list[int]] = []
-    for silo_index, report in reports:
-        if report is not None:
+    for silo_index, entries, is_complete in reports:
+        if is_complete:
             unreported_silos.discard(silo_index)
-            plans += (e.counts for e in report if (e.step, e.debts, len(e.counts)) == key)
+        plans += (e.counts for e in entries if (e.step, e.debts, len(e.counts)) == key)
     if can_fill_batch(layout.stream, step, layout.expand_debts(debts), unreported_silos):
-        return None
-    return None if has_witness_quorum(layout, unreported_silos) else plans
+        return plans, False
+    return plans, not has_witness_quorum(layout, unreported_silos)
