@@ -59,6 +59,5 @@ No idle machine was measured.
 
 ## What was not fixed
 
-Two banks can have the codes `007` and `7`, or `F` and `N`, which become one category. No bank sees both, and the same rules are what joins one value in two databases' notations.
-Only a required `type` on every hashed column would decide it, which breaks every existing job, and `type = "text"` still folds `NA` and letter case. Such a merge costs what a hash collision costs.
-Likewise, nothing in `1709251200000` shows that training had seconds.
+Two banks' codes `007` and `7` were left as one category at first, because no bank sees both and a required `type` breaks every job. [The setup now compares them](bugs/codes-of-two-banks-merge.md).
+`type = "text"` still folds `NA` and letter case, and nothing in `1709251200000` shows that training had seconds.

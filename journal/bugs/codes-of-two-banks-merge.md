@@ -1,17 +1,20 @@
-# Distinct codes of two banks become one category
+# Distinct codes of two banks became one category
 
-**Status.** Open.
+**Status.** Fixed.
 
 **Found by.** The independent `inputs` test.
 
-**Symptom.** In a hashed column without a `type`, one bank's `007` and another's `7` score alike, as do `F` and `N`. `10 EUR` is another category than
-`10`.
+**Symptom.** In a hashed column without a `type`, one bank's `007` and another's `7` scored alike, as did `F` and `N`.
 
 **Cause.** Each cell's type is inferred, and no bank sees the other's spelling.
 
-**Fix.** None. [The decision](../strict-tables.md#what-was-not-fixed) has the options. `type = "text"` and `case_sensitive` keep most such codes
-apart.
+**Fix.** Each bank adds flags for its spellings to the setup sum: the words for 0 and 1, and each length of number with each count of leading zeros.
+The servers reduce them on shares to two bits per column. A conflict ends the run with a message that names `type`.
 
-**Cost.** None.
+**Rejected by reasoning.** Giving `007` and `7` two categories, as the first test asked, splits the code of a bank whose export dropped its zeros, and the two cases have the same bytes.
+A flag per code instead of per length needs a sketch as large as the column's values.
 
-**Test.** `tests/unit/data/test_strict_tables.py::test_distinct_codes_of_two_banks_are_distinct_categories`, expected to fail.
+**Cost.** 221 words per untyped hashed column in the setup. Banks that pad one number differently must set `type = "integer"`, which gives the earlier categories.
+As in the check within a table, a table with over 1,000 distinct cells is skipped, because hash collisions are expected there. The model keeps no spellings, so `predict` still reads `007` as `7`.
+
+**Test.** `test_distinct_codes_of_two_banks_are_distinct_categories`, which now requires the refusal and distinct categories with its remedy, and `test_cluster_compares_the_spellings_of_two_banks`.

@@ -106,6 +106,7 @@ class _Metadata(_Version):
     tied_tensors: dict[str, str] = {}
     earlier_fingerprints: tuple[int, ...] = ()
     column_forms: tuple[ColumnForm, ...] | msgspec.UnsetType = msgspec.UNSET
+    key_format_hash: int | msgspec.UnsetType = msgspec.UNSET
     best_step: int | msgspec.UnsetType = msgspec.UNSET
     training_state: dict[str, Any] | msgspec.UnsetType = msgspec.UNSET
     training_state_digest: str | msgspec.UnsetType = msgspec.UNSET
@@ -173,6 +174,7 @@ def save_model(path: Path, model: Model, state: TrainingState | None = None) -> 
         tied_tensors=model.tied_tensors,
         earlier_fingerprints=statistics.earlier_fingerprints,
         column_forms=statistics.column_forms or msgspec.UNSET,
+        key_format_hash=statistics.key_format_hash or msgspec.UNSET,
         best_step=msgspec.UNSET if model.best_step is None else model.best_step,
         training_state=state.header if state else msgspec.UNSET,
         training_state_digest=state.compute_digest() if state else msgspec.UNSET,
@@ -239,6 +241,7 @@ def read_model(path: Path) -> Model:
         metadata.row_fingerprint,
         metadata.earlier_fingerprints,
         metadata.column_forms or (),
+        metadata.key_format_hash or 0,
     )
     return Model(
         metadata.job.replace_rules(metadata.get_rules()),

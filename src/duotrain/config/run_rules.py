@@ -218,6 +218,16 @@ class RunRules(msgspec.Struct, frozen=True):
         return self.setup_version >= 7
 
     @property
+    def compares_code_spellings(self) -> bool:
+        """Whether the setup refuses a column in which two banks' codes would become one."""
+        return self.setup_version >= 7
+
+    @property
+    def hashes_key_formats(self) -> bool:
+        """Whether the setup releases a hash of the banks' date formats for `data.split_key`."""
+        return self.setup_version >= 7
+
+    @property
     def keeps_frozen_columns_untrained(self) -> bool:
         """Whether a column whose first weights are frozen stays in `untrained_columns`."""
         return self.setup_version >= 7

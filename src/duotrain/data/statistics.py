@@ -49,6 +49,8 @@ class Statistics:
     """The fingerprints of each earlier run of a warm start, and this run's unordered one."""
     column_forms: tuple[ColumnForm, ...] = ()
     """The sorted forms of the hashed columns' cells, in this run and in the earlier ones."""
+    key_format_hash: int = 0
+    """Of each bank's name and date format for `data.split_key`. 0 if none has one, or unknown."""
 
     def list_fingerprints(self) -> tuple[int, ...]:
         own = () if self.row_fingerprint is None else (self.row_fingerprint,)

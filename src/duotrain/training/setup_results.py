@@ -1,10 +1,12 @@
 """The setup sum: moments, column flags, cell forms, weight totals, class counts and fingerprints.
 
-The servers reduce it on shares. Apart from the comparison of the class counts, the silos receive
-only values that do not depend on how the table is cut.
+The servers reduce it on shares. Apart from the comparisons of spellings and class counts and the
+hash of the key's date formats, the silos receive only values that do not depend on how the table
+is cut.
 Runs of setup versions 1 and 2 have only the moments.
 """
 
+import hashlib
 from collections.abc import Mapping
 from dataclasses import replace
 from itertools import compress
@@ -47,9 +49,16 @@ from duotrain.training.class_minimums import (
 )
 from duotrain.training.setup_sums import normalize_moments
 from duotrain.training.silo_rows.silo_data import DataSummary
+from duotrain.training.spelling_conflicts import (
+    check_spellings,
+    compare_spellings,
+    count_spelling_words,
+    create_spelling_term,
+)
 
 # A sum of flags is below 2 to this power.
 _FLAG_SUM_BITS = 28
+_KEY_FORMAT_HASH_BYTES = 4
 
 
 def count_setup_words(job: Job) -> int:
@@ -70,8 +79,16 @@ def create_setup_term(
     )
     totals = summary.inputs.weight_totals if job.data.weight else ()
     classes = create_comparison_term(job, summary.inputs, len(row_counts), training_row_count)
-    words = np.array([*flags, *totals, *classes, *hashes], np.int64)
+    spellings = create_spelling_term(job, summary.spelling_flags)
+    formats = [_hash_key_formats(silo_name, summary.key_formats)] * len(_get_key_format_span(job))
+    words = np.array([*flags, *spellings, *formats, *totals, *classes, *hashes], np.int64)
     return np.concatenate([summary.moments[: get_released_moment_count(job)], words])
+
+
+def _hash_key_formats(silo_name: str, key_formats: bytes) -> int:
+    """A silo without a format adds 0, so it can join or leave without changing the sum."""
+    digest = hashlib.sha256(silo_name.encode() + key_formats).digest()
+    return int.from_bytes(digest[:_KEY_FORMAT_HASH_BYTES], "little") if key_formats else 0
 
 
 async def reduce_setup_sum(engine: Engine[T], job: Job, summed_terms: T) -> T:
@@ -87,6 +104,10 @@ async def reduce_setup_sum(engine: Engine[T], job: Job, summed_terms: T) -> T:
         # A column with other cells discloses no further form: only the sum 2 rounds to 1.
         sums = engine.add_constant(flags[:start] - has_other, 1)
         parts += [await engine.truncate(sums, 2), flags[start:]]
+    if span := _get_spelling_span(job):
+        parts.append(await compare_spellings(engine, summed_terms[span.start : span.stop]))
+    if span := _get_key_format_span(job):
+        parts.append(summed_terms[span.start : span.stop])
     if span := _get_weight_span(job):
         parts += await _cap_weight_sum(engine, summed_terms[span.start : span.stop])
     if span := _get_class_span(job):
@@ -123,11 +144,14 @@ def _decode_column_forms(
 def decode_statistics(job: Job, released: Words, earlier: Statistics | None) -> Statistics:
     """`earlier` is from the warm-start file. A column is untrained if no run had values of it.
 
-    Raise ConfigError if a column has conflicting forms, or an evaluation has the trained rows.
+    Raise ConfigError if a column has conflicting forms or spellings, or an evaluation has the
+    trained rows.
     """
     span, column_forms = _get_flag_span(job), _decode_column_forms(job, released, earlier)
     if len(released) == count_setup_words(job):
         check_column_forms(column_forms, job.get_rules().reads_cells_strictly)
+        if job.get_rules().reads_cells_strictly and not job.training.is_evaluation:
+            check_spellings(job, released[_get_spelling_span(job)])
     if earlier is not None and job.training.is_evaluation:
         _check_new_rows(job, released, earlier)
         return earlier
@@ -152,6 +176,7 @@ def decode_statistics(job: Job, released: Words, earlier: Statistics | None) -> 
         row_fingerprint=decode_fingerprint(job, released),
         earlier_fingerprints=fingerprints + list_unordered_fingerprints(job, released),
         column_forms=column_forms,
+        key_format_hash=int(released[_get_key_format_span(job)].sum()),
     )
 
 
@@ -183,12 +208,15 @@ def _trains_column(job: Job, name: str) -> bool:
 def check_unchanged_keys(job: Job, released: Words, earlier: Statistics) -> None:
     """Raise ConfigError if a warm start may hold out a trained row whose inputs have changed.
 
-    Without a split key, such a row looks like a new one.
+    Without a split key, such a row looks like a new one. So does a key with another date format.
     """
     spec = job.data
-    if spec.split_key or spec.stable_inputs or spec.validation_fraction in (0, 1):
+    if spec.stable_inputs or spec.validation_fraction in (0, 1):
         return
     if len(released) != count_setup_words(job):  # The run has another setup version.
+        return
+    if spec.split_key:
+        _check_key_formats(job, released, earlier)
         return
     is_unchanged = decode_fingerprint(job, released) == earlier.row_fingerprint
     is_unchanged &= len(list_fingerprint_columns(job)) == len(spec.input_names)
@@ -200,6 +228,18 @@ def check_unchanged_keys(job: Job, released: Words, earlier: Statistics) -> None
             "row is absent or has the same inputs, or set data.validation_fraction = 0 and give "
             "the silos validation files of new rows, then start a new run with empty state "
             "directories"
+        )
+
+
+def _check_key_formats(job: Job, released: Words, earlier: Statistics) -> None:
+    if (span := _get_key_format_span(job)) and released[span.start] != earlier.key_format_hash:
+        raise ConfigError(
+            "model.warm_start: validation could use rows of training, as the silos' date_formats "
+            f"or min_years for data.split_key {job.data.split_key!r} may differ from those of the "
+            "file's run, and a key that is read as another date can change sides; restore them, "
+            "set data.stable_inputs = true if every earlier row is absent or its key is read as "
+            "the same date, or set data.validation_fraction = 0 and give the silos validation "
+            "files of new rows, then start a new run with empty state directories"
         )
 
 
@@ -246,8 +286,19 @@ def _get_form_span(job: Job) -> range:
     return range(start, start + len(_list_column_forms(job)))
 
 
-def _get_weight_span(job: Job) -> range:
+def _get_spelling_span(job: Job) -> range:
     start = _get_form_span(job).stop
+    return range(start, start + count_spelling_words(job))
+
+
+def _get_key_format_span(job: Job) -> range:
+    start, spec = _get_spelling_span(job).stop, job.data
+    has_key = bool(spec.split_key) and 0 < spec.validation_fraction < 1
+    return range(start, start + (has_key and job.get_rules().hashes_key_formats))
+
+
+def _get_weight_span(job: Job) -> range:
+    start = _get_key_format_span(job).stop
     return range(start, start + len(WeightTotals._fields) * bool(job.data.weight))
 
 

@@ -86,6 +86,8 @@ class SiloState:
                 self.warm_start_digest += msgspec.msgpack.encode(statistics.earlier_fingerprints)
             if statistics.column_forms:
                 self.warm_start_digest += msgspec.msgpack.encode(statistics.column_forms)
+            if statistics.key_format_hash:
+                self.warm_start_digest += msgspec.msgpack.encode(statistics.key_format_hash)
             silo_weights, server_weights = (layout.from_tensors(tensors) for layout in layouts)
             if job.training.is_continuation:
                 continuation = read_continuation(model, earlier_model, server_weights)

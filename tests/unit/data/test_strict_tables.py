@@ -24,8 +24,9 @@ from duotrain.data.readers import reader
 from duotrain.data.readers.reader import read_values
 from duotrain.data.sources.files import find_silo_files
 from duotrain.data.statistics import compute_statistics
-from duotrain.errors import DataError
+from duotrain.errors import ConfigError, DataError
 from duotrain.inference.score_writer import write_tables
+from duotrain.launcher.supervisor import NodeFailedError
 from duotrain.nn.float_model import FloatModel
 from duotrain.training.silo_rows.silo_data import SiloData
 from support.cluster_harness import create_workspace
@@ -525,10 +526,57 @@ def test_only_the_temporary_cache_of_an_ended_process_is_removed(tmp_path):
             assert set(tmp_path.iterdir()) == {directory, other_directory}
 
 
-@pytest.mark.xfail(reason="no bank sees both codes; see journal/strict-tables.md", strict=True)
-def test_distinct_codes_of_two_banks_are_distinct_categories(tmp_path):
-    paths = (write_table(tmp_path / f"{code}.csv", c=[code, "201"]) for code in ("007", "7"))
-    assert len({read_categories(path)[0] for path in paths}) == 2
+def create_code_banks(directory, cells_by_bank, **column):
+    categorical = {"merchant": {"buckets": 8}, "c": {"buckets": 4000} | column}
+    job = {"data": {"categorical": categorical}, "training": {"steps": 1}}
+    workspace = create_workspace(directory, [40] * len(cells_by_bank), job)
+    for index, cells in enumerate(cells_by_bank):
+        path = workspace.data_directory / f"bank-{index:03}.parquet"
+        write_table(path, table=pq.read_table(path), c=(cells * 40)[:40])
+    return workspace
+
+
+@pytest.mark.parametrize(
+    ("cells_by_bank", "problem"),
+    [
+        ((["007", "201"], ["7", "201"]), "leading zeros"),
+        ((["007", "A1"], [7]), "leading zeros"),
+        ((["007"], ["x"], ["07"]), "leading zeros"),
+        ((["00", "x"], ["0", "x"]), "leading zeros"),
+        ((["7", "007"],), "leading zeros"),
+        ((["F", "M"], ["N", "M"]), "two spellings of one boolean"),
+        ((["T"], ["1"], ["2"]), "two spellings of one boolean"),
+    ],
+)
+def test_distinct_codes_of_two_banks_are_distinct_categories(tmp_path, cells_by_bank, problem):
+    """Without a type they are refused, and the type that the refusal names keeps them apart."""
+    with pytest.raises(ConfigError, match=f"column 'c' has .*{problem}.*\"text\""):
+        create_code_banks(tmp_path, cells_by_bank).run_reference()
+    create_code_banks(tmp_path, cells_by_bank, type="text").run_reference()
+    codes = sorted({str(cell) for cells in cells_by_bank for cell in cells})
+    path = write_table(tmp_path / "codes.csv", c=codes)
+    assert len(set(read_categories(path, type="text"))) == len(codes)
+
+
+@pytest.mark.parametrize(
+    ("cells_by_bank", "column"),
+    [
+        ((["0742", "5411", "0"], ["0763", None], [5411, 0]), {}),
+        ((["Y", "N"], ["t", "f"], [1, 0]), {}),
+        ((["true", "U"], ["1", "U"]), {}),
+        ((["+0007."], [7.0], ["7"]), {}),
+        ((["0742"], [742]), {"type": "integer"}),
+    ],
+)
+def test_codes_without_a_second_reading_are_accepted(tmp_path, cells_by_bank, column):
+    create_code_banks(tmp_path, cells_by_bank, **column).run_reference()
+
+
+def test_cluster_compares_the_spellings_of_two_banks(tmp_path):
+    with pytest.raises(
+        NodeFailedError, match="column 'c' has numbers with different leading zeros"
+    ):
+        create_code_banks(tmp_path, (["007"], ["7"])).run_cluster()
 
 
 @pytest.mark.parametrize("part_name", ["0.parquet", "day=1/0.parquet"])

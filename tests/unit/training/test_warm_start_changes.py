@@ -161,19 +161,44 @@ def test_checksum_file_marks_only_an_s3_copy(tmp_path):
         assert is_in_s3_copy(root / "bank.csv") == is_copy
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a model has no bank's date formats")
-def test_added_date_format_of_a_split_key_keeps_the_holdout_or_is_refused(tmp_path):
+def train_with_key_formats(directory, name, patterns, **data):
+    """Each pattern is one bank's. Every key is a valid date with its day and month swapped too."""
     days = [f"2023-{1 + index % 12:02}-{1 + index // 12 % 12:02}" for index in range(400)]
     table = create_table(400).append_column("day", pa.array(days))
-    data = {"validation_fraction": 0.3, "split_key": "day"}
-    first = train_model(tmp_path, "first", {"data": data}, table)
-    (tmp_path / "second-data").mkdir()
-    for name in "bank-000", "bank-001":
-        path = tmp_path / "second-data" / f"{name}.parquet.toml"
-        path.write_text('date_formats.day = "%Y-%d-%m"')
-    job = {"data": data, "model": {"warm_start": "first/model.safetensors"}}
-    try:
-        second = train_model(tmp_path, "second", job, table, steps=0)
-    except ConfigError:
-        return
+    (directory / f"{name}-data").mkdir()
+    for index, pattern in enumerate(patterns):
+        if pattern:
+            path = directory / f"{name}-data" / f"bank-{index:03}.parquet.toml"
+            path.write_text(f'date_formats.DAY = "{pattern}"')
+    job = {"data": {"validation_fraction": 0.3, "split_key": "day", **data}}
+    if name == "first":
+        return train_model(directory, name, job, table)
+    job["model"] = {"warm_start": "first/model.safetensors"}
+    return train_model(directory, name, job, table, steps=0)
+
+
+@pytest.mark.parametrize(
+    ("first_patterns", "second_patterns"),
+    [
+        (["", ""], ["%Y-%d-%m", "%Y-%d-%m"]),
+        (["%Y-%d-%m", ""], ["%Y-%d-%m", "%Y-%d-%m"]),
+        (["%Y-%d-%m", ""], ["", ""]),
+        (["%Y-%d-%m", ""], ["%Y-%m-%d", ""]),
+        (["%Y-%d-%m", ""], ["", "%Y-%d-%m"]),
+    ],
+    ids=["added", "added at one bank", "removed", "changed", "moved"],
+)
+def test_added_date_format_of_a_split_key_keeps_the_holdout_or_is_refused(
+    tmp_path, first_patterns, second_patterns
+):
+    first = train_with_key_formats(tmp_path, "first", first_patterns)
+    with pytest.raises(ConfigError, match=r"date_formats .* data\.split_key 'day' may differ"):
+        train_with_key_formats(tmp_path, "second", second_patterns)
+    unchanged = train_with_key_formats(tmp_path, "third", first_patterns)
+    assert unchanged["validation"] == first["validation"]
+
+
+def test_stable_inputs_allows_a_date_format_that_keeps_the_keys(tmp_path):
+    first = train_with_key_formats(tmp_path, "first", ["", ""])
+    second = train_with_key_formats(tmp_path, "second", ["%Y-%m-%d", ""], stable_inputs=True)
     assert second["validation"] == first["validation"]

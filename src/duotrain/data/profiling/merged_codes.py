@@ -7,6 +7,7 @@ import numpy as np
 
 from duotrain.config.category_folding import fold_text
 from duotrain.config.category_values import TEXT_REMEDY
+from duotrain.data.code_spellings import list_spelling_flags
 from duotrain.data.features import ColumnLocation
 from duotrain.ring.types import Words
 
@@ -15,11 +16,12 @@ _MAX_CODE_COUNT = 1000
 
 
 class CodeSpellings:
-    """The spellings of 0 and 1 in consecutive batches of one column."""
+    """The spellings of booleans and integers in consecutive batches of one column."""
 
     def __init__(self) -> None:
         self._texts: set[str] = set()  # It stops growing above _MAX_CODE_COUNT.
         self._has_other_values = False
+        self._flags: set[int] = set()
         self._first_cells: dict[tuple[str, str], tuple[str, ColumnLocation]] = {}
         """Maps a digit and its spelling to the text and the location of its first cell."""
 
@@ -36,12 +38,12 @@ class CodeSpellings:
             return
         self._has_other_values |= any(text not in ("", "0", "1") for text in canonical_texts)
         for position, digit in enumerate(canonical_texts):
-            if digit in ("0", "1") and (word := fold_text(texts[position])) not in (
-                "true",
-                "false",
-            ):
+            text = texts[position]
+            word = fold_text(text) if digit.isdigit() and text != digit else digit
+            self._flags.update(list_spelling_flags(word, digit))
+            if digit in ("0", "1") and word not in ("true", "false"):
                 row_numbers = location.row_numbers[[np.argmax(positions == position)]]
-                cell = texts[position], ColumnLocation(location.path, location.name, row_numbers)
+                cell = text, ColumnLocation(location.path, location.name, row_numbers)
                 self._first_cells.setdefault((digit, word if word.isalpha() else digit), cell)
 
     def add_spellings(self, later: "CodeSpellings") -> None:
@@ -49,8 +51,13 @@ class CodeSpellings:
         if len(self._texts) <= _MAX_CODE_COUNT:
             self._texts |= later._texts
         self._has_other_values |= later._has_other_values
+        self._flags |= later._flags
         for key, cell in later._first_cells.items():
             self._first_cells.setdefault(key, cell)
+
+    def list_flags(self) -> list[int]:
+        """After the last batch, return the flags that the setup compares with other banks'."""
+        return sorted(self._flags) if len(self._texts) <= _MAX_CODE_COUNT else []
 
     def check_codes(self) -> None:
         """After the last batch, raise DataError if two codes have become one category."""

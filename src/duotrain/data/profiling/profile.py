@@ -78,13 +78,15 @@ class SuspectCells(msgspec.Struct, frozen=True):
     """Valid cells that are probably not what the bank meant. Each key is a column name.
 
     `form_counts` counts the rows of hashed columns by form. `holdout_entry` is a
-    name like `split=test` inside a directory of part files.
+    name like `split=test` inside a directory of part files. `spelling_flags` has results of
+    `list_spelling_flags`.
     """
 
     form_counts: dict[str, dict[SuspectForm, int]]
     extremes: dict[str, ExtremeValues]
     holdout_entry: str | None
     repetition: RepeatedPart | RepeatedRange | None
+    spelling_flags: dict[str, list[int]] = {}
 
 
 def summarize_moments(row_count: int, moments: ColumnMoments) -> NumberProfile:

@@ -145,4 +145,5 @@ class TableProfiler:
             for name, finder in self._extreme_finders.items()
             if (extremes := finder.find_extremes(self.moments[name]))
         }
-        return SuspectCells(form_counts, extremes_by_name, holdout_entry, repetition)
+        flags = {name: counter.spellings.list_flags() for name, counter in counters}
+        return SuspectCells(form_counts, extremes_by_name, holdout_entry, repetition, flags)

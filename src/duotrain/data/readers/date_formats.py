@@ -128,6 +128,16 @@ def read_date_formats(
     }
 
 
+def encode_key_formats(job: Job, table_path: Path) -> bytes:
+    """Return the formats that may apply to `data.split_key`, or no bytes if none does."""
+    key = fold_text(job.data.split_key or "")
+    formats = read_date_formats(job, table_path).items()
+    items = [
+        (name, each.pattern, each.min_year) for name, each in formats if fold_text(name) == key
+    ]
+    return msgspec.json.encode(sorted(items)) if items else b""
+
+
 def _is_complete_format(pattern: str) -> bool:
     with suppress(ValueError, re.error):
         time = _parse_time(_SAMPLE_TIME.strftime(pattern), pattern)

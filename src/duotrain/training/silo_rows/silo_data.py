@@ -18,6 +18,7 @@ from duotrain.data.preparation.holdout import Holdout
 from duotrain.data.preparation.row_set import RowSet, create_row_set
 from duotrain.data.preparation.score_column import ScoreColumn, load_score_column
 from duotrain.data.preparation.table import Table, open_table, scan_table
+from duotrain.data.readers.date_formats import encode_key_formats
 from duotrain.data.rows import Rows
 from duotrain.data.sources.copies import TableContent
 from duotrain.data.sources.files import TableSignature, create_change_error, get_file_signature
@@ -62,6 +63,8 @@ class DataSummary(NamedTuple):
     profile: SiloProfile
     inputs: InputSummary
     held_out_count: int
+    spelling_flags: dict[str, list[int]]
+    key_formats: bytes
 
 
 class SiloData:
@@ -122,6 +125,8 @@ class SiloData:
             profile,
             training.inputs.add_validation_file(others[0].inputs) if others else training.inputs,
             self.holdout.held_out_count,
+            training.suspects.spelling_flags,
+            encode_key_formats(self._job, self._files[0][1]),
         )
 
     def read_incumbent_scores(self, silo_name: str) -> None:

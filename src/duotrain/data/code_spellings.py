@@ -1,0 +1,47 @@
+"""The spellings of a hashed column's cells that get one category, but may be distinct codes.
+
+No single table shows that its `007` is another code than a second bank's `7`. So the setup sum has
+a flag for each spelling, of which the banks learn only whether two conflict.
+"""
+
+from duotrain.config.category_values import DIGIT_BY_BOOLEAN_CATEGORY
+
+BOOLEAN_GROUP_COUNT = 2
+"""The first groups have the spellings of 0 and 1. The others have the paddings of numbers."""
+_MAX_DIGIT_COUNT = 19
+GROUP_COUNT = BOOLEAN_GROUP_COUNT + 1 + _MAX_DIGIT_COUNT
+# No code is spelled `true` or `false`.
+_WORDS_BY_DIGIT = {
+    digit: [digit]
+    + [
+        word
+        for word, each in DIGIT_BY_BOOLEAN_CATEGORY.items()
+        if each == digit and word not in ("true", "false")
+    ]
+    for digit in "01"
+}
+GROUP_SIZE = max(map(len, _WORDS_BY_DIGIT.values()))
+OTHER_VALUE_FLAG = GROUP_COUNT * GROUP_SIZE
+"""Set if the column has a value that is neither null nor a boolean."""
+FLAG_COUNT = OTHER_VALUE_FLAG + 1
+
+
+def list_spelling_flags(folded_text: str, canonical_text: str) -> list[int]:
+    """Return the indexes of a cell's flags. Two flags of one group conflict.
+
+    A number's group is its count of significant digits, and its flag the count of leading zeros.
+    """
+    flags = []
+    if words := _WORDS_BY_DIGIT.get(canonical_text):
+        spelling = folded_text if folded_text.isalpha() else canonical_text
+        if spelling in words:
+            flags.append(int(canonical_text) * GROUP_SIZE + words.index(spelling))
+    elif canonical_text:
+        flags.append(OTHER_VALUE_FLAG)
+    digit_count = len(canonical_text.lstrip("0"))
+    is_number = canonical_text.isdigit() and not folded_text.isalpha()
+    if is_number and digit_count <= _MAX_DIGIT_COUNT:
+        zero_count = len(folded_text) - len(canonical_text) if folded_text.isdigit() else 0
+        group = BOOLEAN_GROUP_COUNT + digit_count
+        flags.append(group * GROUP_SIZE + zero_count % GROUP_SIZE)
+    return flags
