@@ -156,7 +156,7 @@ def empty_replica(run, name):
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="pruning ignores a replay")
 def test_slow_replay_of_a_spare_keeps_its_loaded_slices():
-    """The spare falls two intervals further behind, which is half of a rotation."""
+    """The spare falls three intervals further behind, which is less than a rotation."""
     with (
         use_slices(4),
         start_run(checkpoint_interval=6, replica_counts=(2, 1, 1)) as run,
@@ -164,13 +164,12 @@ def test_slow_replay_of_a_spare_keeps_its_loaded_slices():
             SiloState, "load_checkpoint", autospec=True, side_effect=SiloState.load_checkpoint
         ) as load_checkpoint,
     ):
-        run.advance_by(22)
-        start_time = run.world.scheduler.now
-        run.advance_by(6)
-        step_seconds = (run.world.scheduler.now - start_time) / 6
+        run.advance_by(28)
         empty_replica(run, name := "bank-000.1")
         run.wait_until(lambda: load_checkpoint.called)
-        run.nodes[name].process.pause(12 * step_seconds)
+        run.nodes[name].process.pause(60)
+        run.advance_by(18)
+        run.nodes[name].process.resume()
         run.wait_until(lambda: load_checkpoint.call_count >= 4, 30)
     steps = [call.args[2] for call in load_checkpoint.call_args_list]
     assert steps == list(range(steps[0], steps[-1] + 1, 6))
