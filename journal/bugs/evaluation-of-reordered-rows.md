@@ -8,8 +8,8 @@
 
 **Cause.** The only fingerprint depended on the order.
 
-**Fix.** The setup also releases 20 bits of the sum of the rows' hashes, which ignores their order and banks. One added or removed row still
-hides the overlap, and so does a model of 0.3.0, which has no such fingerprint. A sketch that estimates an overlap was rejected on paper: a
+**Fix.** The setup also releases 20 bits of the sum of the rows' hashes, which ignores their order and banks. One added or removed row [still
+hides the overlap](evaluation-of-overlapping-rows.md), and so does a model of 0.3.0, which has no such fingerprint. A sketch that estimates an overlap was rejected on paper: a
 linear one gives the hash of any row that two runs differ by, and 256 sign bits let a bank test a row of a 100-row bank at about 1.3
 standard deviations.
 

@@ -120,6 +120,16 @@ def test_evaluation_refuses_the_trained_rows_in_another_order(tmp_path):
         train_model(tmp_path, "second", job, table.take(np.random.default_rng(0).permutation(400)))
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a model has no row sample")
+def test_evaluation_refuses_a_partial_overlap_with_the_trained_rows(tmp_path):
+    table = create_table(600)
+    train_model(tmp_path, "first", {}, table[:400])
+    job = {"data": {"validation_fraction": 1}, "training": {"steps": 0}}
+    job["model"] = {"warm_start": "first/model.safetensors"}
+    with pytest.raises(ConfigError, match="was trained on"):
+        train_model(tmp_path, "second", job, table[200:])
+
+
 @pytest.mark.parametrize("is_frozen", [False, True])
 def test_column_without_values_stays_null_until_its_weights_train(tmp_path, is_frozen):
     data = {"categorical": {"code": {"buckets": 50, "embedding_dim": 4}}}
