@@ -38,8 +38,9 @@ spare replica. Other reports still rule plans out. A plan in the helper's file s
 
 Allowing one plan that follows from the chain, such as the previous step's late banks, was rejected on paper. Every step would have to reserve one of its two plans for it, and a step with top-ups needs both.
 
-Two cases remain, and docs/slow-banks.md states them. A helper without its file cannot check an orchestrator's claim that a plan is final, and [refusing it stops the run](final-plan-refused.md).
-A replica that served the previous step cannot know that another one took over in the open step.
+Three cases remain, and docs/slow-banks.md states them. A helper without its file cannot check an orchestrator's claim that a plan is final, and [refusing it stops the run](final-plan-refused.md).
+A replica that served the previous step cannot know that another one took over in the open step. And the file of a single restarted bank still counts, which matters only with
+`min_contributing_silos = 1`: otherwise that bank's slow start would stop such a job after the helper's restart, as `test_replica_without_tables_is_left_out_after_a_restart` showed.
 
 **Cost.** If the helper reconnects and most banks have restarted, the first step waits for a late bank unless the helper has stored a plan without it.
 

@@ -393,7 +393,7 @@ def test_takeover_keeps_the_deferred_plans_of_the_open_step():
         run.wait_until(lambda: calls)
         step, _, reports = calls[0]
         plans = [counts for other_step, counts, _ in earlier_plans if other_step == step]
-        reported = [e.counts for _, report in reports for e in report if e.step == step]
+        reported = [e.counts for report in reports for e in report.plans if e.step == step]
         assert plans
         assert plans[-1] in reported
 

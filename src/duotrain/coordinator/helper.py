@@ -327,7 +327,7 @@ class Helper:
     def _may_lack_plans(self, step: int) -> bool:
         """After a rewind, the silos also have plans of a later step than the session's first."""
         reports = self._list_plan_reports(step) if self._context.ledger.run.rewind_count else []
-        reported_steps = {entry.step for report in reports for entry in report.plans}
+        reported_steps = {entry.step for report in reports for entry in report.plans or ()}
         return step == self._resumed_step or step in reported_steps
 
     def _list_plan_reports(self, step: int) -> list[SiloReport]:

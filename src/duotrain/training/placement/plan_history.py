@@ -61,7 +61,7 @@ class SiloReport(NamedTuple):
     """Any replica's `plans` can rule a plan out. With `is_complete`, it had no others."""
 
     silo_index: int
-    plans: list[_Entry]
+    plans: PlanReport
     is_complete: bool
 
 
@@ -71,7 +71,7 @@ def create_silo_report(
     """An earlier process may have had plans of the first served step, and another replica those
     of a step whose parent this one did not serve."""
     covers_step = served_steps is not None and served_steps[0] < step <= served_steps[1] + 1
-    return SiloReport(silo_index, plans or [], plans is not None and covers_step)
+    return SiloReport(silo_index, plans, plans is not None and covers_step)
 
 
 class PlanHistory:
@@ -259,10 +259,15 @@ def _list_reported_plans(
     silo_count = len(layout.table_sizes)
     key, unreported_silos = (step, list(debts), silo_count), set(range(silo_count))
     plans: list[list[int]] = []
+    silos_with_files = set()
     for silo_index, entries, is_complete in reports:
         if is_complete:
             unreported_silos.discard(silo_index)
-        plans += (e.counts for e in entries if (e.step, e.debts, len(e.counts)) == key)
+        if entries is not None:
+            silos_with_files.add(silo_index)
+            plans += (e.counts for e in entries if (e.step, e.debts, len(e.counts)) == key)
+    if len(unreported_silos) == 1:  # A job that allows a plan of one silo does not hide its term.
+        unreported_silos -= silos_with_files
     if can_fill_batch(layout.stream, step, layout.expand_debts(debts), unreported_silos):
         return plans, False
     return plans, not has_witness_quorum(layout, unreported_silos)
