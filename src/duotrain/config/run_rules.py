@@ -208,6 +208,11 @@ class RunRules(msgspec.Struct, frozen=True):
         return self.setup_version >= 7
 
     @property
+    def fingerprints_input_range(self) -> bool:
+        """Whether a module's fingerprint covers zeros, and inputs up to the activations' limit."""
+        return self.setup_version >= 7
+
+    @property
     def matches_added_values(self) -> bool:
         """Whether an added listed value starts as the category that the earlier model gave it."""
         return self.setup_version >= 7

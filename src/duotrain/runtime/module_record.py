@@ -12,6 +12,7 @@ from duotrain.nn.pytorch.module_fingerprint import compute_module_fingerprint, l
 from duotrain.storage.state_file import StateFile
 
 MODULE_FINGERPRINT_FILE_NAME = "module-fingerprint"
+_NARROW_RULES = RunRules.from_setup_version(6)
 
 
 def check_module_record(state_directory: Path, job: Job, ledger: Ledger) -> None:
@@ -28,8 +29,10 @@ def check_module_record(state_directory: Path, job: Job, ledger: Ledger) -> None
     if recorded == fingerprint:
         return
     factories, causes = " or ".join(list_factories(job)), []
-    earlier_fingerprint = fingerprint
     setup = ledger.get_latest("setup")  # A run of setup version 1 stored no fingerprint.
+    # Only an earlier release records the fingerprint without the input range.
+    narrow_fingerprint = compute_module_fingerprint(job.replace_rules(_NARROW_RULES)).encode()
+    earlier_fingerprint = narrow_fingerprint
     if setup and not RunRules(get_setup_version(setup)).has_complete_module_gradients:
         earlier_fingerprint = compute_module_fingerprint(job, is_format_2=True).encode()
     if recorded not in (None, earlier_fingerprint):
@@ -38,7 +41,7 @@ def check_module_record(state_directory: Path, job: Job, ledger: Ledger) -> None
             f"{state_directory} started; restore that code and its PyTorch version, or start a "
             "new run"
         )
-    if earlier_fingerprint != fingerprint:
+    if earlier_fingerprint != narrow_fingerprint:
         causes.append(
             f"release 0.1.0 began the run in {state_directory} and computed wrong gradients for "
             f"{factories}, as it did with activation checkpointing, parameter hooks, and "

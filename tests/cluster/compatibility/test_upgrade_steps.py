@@ -146,6 +146,11 @@ def test_run_without_a_fingerprint_is_refused_if_its_gradients_were_wrong(
     else:
         check_module_record(tmp_path, job, ledger)
     assert (tmp_path / MODULE_FINGERPRINT_FILE_NAME).exists() != is_refused
+    if not is_refused:  # The earlier releases recorded it without the input range.
+        earlier_job = job.replace_rules(RunRules.from_setup_version(6))
+        content = add_checksum(compute_module_fingerprint(earlier_job).encode())
+        (tmp_path / MODULE_FINGERPRINT_FILE_NAME).write_bytes(content)
+        check_module_record(tmp_path, job, ledger)
     messages_by_fingerprint = {"that of other code": "restore that code"}
     if is_refused:
         # The fingerprint of a module with parameters in a plain list cannot be computed again.

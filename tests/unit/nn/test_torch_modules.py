@@ -401,16 +401,58 @@ class LooselyClampedLinear(ClampedLinear):
     limit = 1000.0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the probes' inputs end at 32")
-def test_fingerprint_differs_for_code_that_differs_only_on_large_inputs():
-    def compute_fingerprint(factory):
-        name = f"{factory.__module__}:{factory.__name__}"
-        job = parse_job(f"""
-            model.silo = [{{ type = "torch", factory = "{name}", out_features = 1 }}]
-            model.server = []
-            training = {{ batch_size = 8, steps = 1 }}
-            data = {{ label = "y", numeric = ["x"] }}
-        """)
-        return compute_module_fingerprint(job)
+class BarelyClampedLinear(ClampedLinear):
+    limit = 30000.0
 
-    assert compute_fingerprint(ClampedLinear) != compute_fingerprint(LooselyClampedLinear)
+
+class UnclampedLinear(ClampedLinear):
+    limit = 1e9
+
+
+class NullReplacingLinear(nn.Linear):
+    null_value = 0.0
+
+    def forward(self, inputs):
+        return super().forward(torch.where(inputs == self.null_value, 1.0, inputs))
+
+
+class SentinelReplacingLinear(NullReplacingLinear):
+    null_value = -999.0
+
+
+class EndlessLinear(nn.Linear):
+    def forward(self, inputs):
+        while inputs.abs().max() > 10000:
+            inputs = inputs + 0
+        return super().forward(inputs)
+
+
+def compute_factory_fingerprint(factory, tensors=None, setup_version=SETUP_VERSION):
+    name = f"{factory.__module__}:{factory.__name__}"
+    job = parse_job(f"""
+        model.silo = [{{ type = "torch", factory = "{name}", out_features = 1 }}]
+        model.server = []
+        training = {{ batch_size = 8, steps = 1 }}
+        data = {{ label = "y", numeric = ["x"] }}
+    """)
+    job = job.replace_rules(RunRules.from_setup_version(setup_version))
+    return compute_module_fingerprint(job, tensors)
+
+
+@pytest.mark.parametrize("tensors", [None, {}], ids=["handshake", "model_file"])
+def test_fingerprint_differs_for_code_that_differs_only_on_large_inputs(tensors):
+    factories = [ClampedLinear, LooselyClampedLinear, BarelyClampedLinear, UnclampedLinear]
+    factories.append(NullReplacingLinear)
+    assert len({compute_factory_fingerprint(x, tensors) for x in factories}) == len(factories)
+    assert len({compute_factory_fingerprint(x, tensors, 6) for x in factories}) == 1
+
+
+def test_fingerprint_of_a_loop_that_never_ends_for_large_inputs_is_computed():
+    assert compute_factory_fingerprint(EndlessLinear) != compute_factory_fingerprint(nn.Linear)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no probe has the value -999")
+def test_fingerprint_differs_for_code_that_differs_only_on_one_value():
+    assert compute_factory_fingerprint(SentinelReplacingLinear) != compute_factory_fingerprint(
+        nn.Linear
+    )

@@ -46,6 +46,7 @@ class ModuleDescription(NamedTuple):
     unused_names: tuple[str, ...]
     """The parameters whose gradient is None in training mode, as under `torch.no_grad()`."""
     has_input_gradient: bool
+    initial_range_projections: list[int | None]
 
 
 _descriptions: dict[object, Any] = {}

@@ -16,7 +16,7 @@ from duotrain.config.job import Job, TorchSpec
 from duotrain.nn.parameters import ParameterLayout
 from duotrain.nn.pytorch.inspection import describe_module, list_module_sources
 from duotrain.nn.pytorch.layer import add_module_parameters, load_graph
-from duotrain.nn.pytorch.projections import compute_projections
+from duotrain.nn.pytorch.projections import compute_projections, compute_range_projections
 from duotrain.ring.types import Floats
 
 
@@ -46,7 +46,7 @@ def compute_module_fingerprint(
 
     The weights are `tensors`, or by default the initial weights. This calls the factories.
     """
-    layers = []
+    layers, has_range = [], job.get_rules().fingerprints_input_range
     for source in list_module_sources(job):
         add_module_parameters(layout := ParameterLayout(), source)
         shapes = {parameter.name: parameter.shape for parameter in layout.parameters}
@@ -60,9 +60,15 @@ def compute_module_fingerprint(
             else layout.create_initial_weights(job.seed)
         )
         if tensors is None and not is_format_2:
-            projections = describe_module(source).initial_projections
+            description = describe_module(source)
+            projections = list(description.initial_projections)
+            if has_range:
+                projections += description.initial_range_projections
         elif job.get_rules().captures_modules and not is_format_2:
-            projections = compute_projections(load_graph(source), weights, source.in_features)
+            arguments = load_graph(source), weights, source.in_features
+            projections = compute_projections(*arguments)
+            if has_range:
+                projections += compute_range_projections(*arguments)
         else:
             from duotrain.compatibility.eager_modules import compute_stored_projections
 

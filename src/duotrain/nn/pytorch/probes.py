@@ -9,12 +9,15 @@ import torch
 from duotrain.config.job import MAX_PARAMETER_COUNT
 from duotrain.nn.pytorch.eager import (
     ModuleFunction,
+    OperatorObserver,
+    apply_torch_settings,
     create_function,
     create_seeded_module,
     draw_probe_inputs,
     translate_factory_errors,
 )
 from duotrain.nn.pytorch.inspection import ModuleDescription, ModuleSource
+from duotrain.nn.pytorch.projections import compute_range_projections
 from duotrain.nn.pytorch.python_state import (
     read_generator_states,
 )
@@ -34,6 +37,7 @@ _SPAN_TOLERANCE = 2e-6  # A float32 kernel's last bit depends on the element's i
 _GRADIENT_TOLERANCE = 1e-5  # A module may sum over rows in float32.
 # Stochastic depth changes only a few calls.
 _RANDOM_CALL_COUNT = 1024
+_OPERATOR_LIMIT_FACTOR = 32  # The range has 7 times as many calls.
 COUPLING_PROBLEM = (
     "couples the rows of a batch, which no single silo holds; "
     "replace BatchNorm or attention across rows with a per-row layer"
@@ -79,7 +83,19 @@ def describe_module(source: ModuleSource) -> ModuleDescription:
         tuple(map(int, torch.__version__.split(".")[:2])),
         tuple(name for parameter, name in names.items() if parameter not in used_parameters),
         has_input_gradient,
+        _compute_limited_projections(function, weights, source.in_features),
     )
+
+
+def _compute_limited_projections(
+    function: ModuleFunction, weights: Floats, width: int
+) -> list[int | None]:
+    """A module of an earlier release may have a loop that never ends for large inputs."""
+    with apply_torch_settings(function.default_dtype):
+        with OperatorObserver() as observer:
+            function.compute_projections(weights, width)
+        with OperatorObserver(_OPERATOR_LIMIT_FACTOR * observer.operator_count):
+            return compute_range_projections(function, weights, width)
 
 
 def _find_state_problem(module: torch.nn.Module, second_module: torch.nn.Module) -> str | None:

@@ -1,5 +1,6 @@
 """Computes the numbers behind a module's fingerprint."""
 
+import math
 from collections.abc import Callable
 
 import numpy as np
@@ -13,6 +14,10 @@ _INPUT_BOUNDS = (2.0, 32.0)
 _WEIGHT_NOISE_BOUND = 0.125
 # Far above float64's differences between platforms, and as fine as the activations.
 _FRACTION_BITS = 16
+# From the activations' resolution to twice their limit.
+_RANGE_BOUNDS = tuple(2.0**exponent for exponent in (-12, -8, -4, 7, 10, 13, 16))
+# Large inputs amplify the differences between platforms, as in the sine of a product.
+_RANGE_FRACTION_BITS = 8
 
 
 def compute_projections(
@@ -34,8 +39,36 @@ def compute_projections(
         if not has_gradient():  # Stored fingerprints count this as a refused input.
             projections.append(None)
             continue
-        for result in (outputs, scores, *gradients):
-            values = np.arcsinh(np.nan_to_num(result.ravel()))
-            projection = np.sum(values * draw_probe_values("projection", 1, values.size)[0])
-            projections.append(round(float(projection) * 2**_FRACTION_BITS))
+        projections += [_project_values(x, _FRACTION_BITS) for x in (outputs, scores, *gradients)]
     return projections
+
+
+def compute_range_projections(function: Function, weights: Floats, width: int) -> list[int | None]:
+    """Like `compute_projections`, for zeros and for the other magnitudes, each with both signs.
+
+    The weight gradient is omitted, because it multiplies a rounding error by the input.
+    """
+    weights = add_weight_noise(weights, "weights", _WEIGHT_NOISE_BOUND)
+    rows = draw_probe_values("range inputs", _ROW_COUNT, width)
+    rows[0] = 0
+    rows[1] *= draw_probe_values("nulls", 1, width)[0] < 0
+    projections: list[int | None] = []
+    for bound in _RANGE_BOUNDS:
+        for inputs in bound * rows, -bound * rows:
+            try:
+                outputs, backward = function.forward(weights, inputs, is_training=True)
+                input_gradient, _ = backward(draw_probe_values("gradient", *outputs.shape))
+                scores, _ = function.forward(weights, inputs, is_training=False)
+            except Exception as error:
+                raise_resource_error(error)
+                projections.append(None)
+                continue
+            results = outputs, scores, input_gradient
+            projections += [_project_values(x, _RANGE_FRACTION_BITS) for x in results]
+    return projections
+
+
+def _project_values(result: Floats, fraction_bits: int) -> int:
+    values = np.arcsinh(np.nan_to_num(result.ravel()))
+    projection = np.sum(values * draw_probe_values("projection", 1, values.size)[0])
+    return round(math.ldexp(projection, fraction_bits))
