@@ -85,6 +85,13 @@ class Record(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
     sum_bit_count: Literal[0] = 0
 
 
+class Term(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
+    number: int
+    is_candidate: bool
+    was_elected: bool
+    min_current_record_count: int = 0
+
+
 class RunEnd(msgspec.Struct, tag="RunEnded", forbid_unknown_fields=True):
     record_hash: Digest
     step: int
@@ -155,7 +162,7 @@ def find_format_errors(path, content):
             decode_checked(content, CHECKED_FILE_TYPES[path.name])
         elif path.name == "term.v1":
             _, term = decode_checked(content, tuple[Digest, bytes])
-            msgspec.msgpack.decode(term, type=tuple[int, bool, bool])
+            msgspec.msgpack.decode(term, type=Term)
         elif path.name == "module-fingerprint":
             if not FINGERPRINT_LINE.fullmatch(remove_checksum(content)):
                 yield "does not hold a fingerprint"

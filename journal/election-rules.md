@@ -12,8 +12,9 @@ Independent tests of 0c1e8b0 then lost confirmed steps in five more ways, and ea
 1. Two chains of which neither is a prefix of the other form no link, unless their rewind counts differ. This rule needs no assumption about disks.
 2. A bank's process votes only after it has heard a linked pair of either server. That server then has at most one coordinator that can confirm, and
    it has every record. So a wrong election at the other server cannot fork the chain: the elected coordinator copies the records.
+   A pair that shows a lost disk counts for the other server only [after a further commit](bugs/emptied-pair-vouches-for-stale-coordinator.md).
 3. Before a run's start or a rewind there is nobody to hear. A bank then votes only for a replica 0 that has never been linked.
-4. A coordinator that is neither linked nor alone accepts no client. Only a linked one reports a loss, and any other resigns.
+4. A coordinator that is neither linked nor alone accepts no client and [opens no session](bugs/replaced-pending-record-confirmed.md). Only a linked one reports a loss, and any other resigns.
 5. A coordinator asks for votes only after most banks have answered it.
 
 ## Options
@@ -55,6 +56,8 @@ Under each of 20 single faults with three banks, a commit must stay reachable fr
 | Any coordinator disk | 9,757 | A discarded chain |
 | A coordinator disk of either server | 22,656 | Not searched |
 | Two emptied coordinators | 8,853 | A false loss |
+| Restored banks with stored votes, added later | 235,412 | Not searched |
+| An emptied coordinator and lost votes, added later | 74,061 | Not searched |
 
 It also finds the three mutants of `terms.py` that had survived every test: a loser that stays a candidate, and a rank without `was_elected` or without `is_candidate`.
 
@@ -66,9 +69,8 @@ The model has no rewinds, deferred banks or bank replicas, and its handshake has
 
 ## What remains
 
-A chain can still fork if the banks lose their disks, one server loses its current disk too, and the other server's elected coordinator is down. The model finds that with one fault of each kind.
-If that server's disk is a backup from before the election, what the nodes see equals a restart with one machine missing, so no rule can separate the two.
-An empty disk could be noticed when the link forms. That was not built: the mark would have to be durable at both coordinators, and would not cover the backup.
+A chain can still fork if the banks lose their disks, one server's current disk is replaced by a backup from the moment of the takeover, and the other server's elected coordinator is down.
+What the nodes see then equals a restart with one machine missing, so no rule can separate the two. An empty disk or an older backup [is noticed](bugs/emptied-pair-vouches-for-stale-coordinator.md) when the link forms.
 The same fork follows if both first coordinators and the banks are emptied and the standbys are late, which equals a new run.
 Rule 1 then keeps the replaced records, and stops their coordinator with an error when it returns.
 

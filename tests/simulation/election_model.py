@@ -34,6 +34,8 @@ class Bounds(NamedTuple):
     """With 1, only the orchestrator has a standby."""
     is_new_run: bool = False
     """Otherwise each server is linked, and one record has committed. The backups are of then."""
+    has_taken_over: bool = False
+    """After the backups, the banks have elected both standbys, and a record has committed."""
     commit_count: int = 1
     """The commit after these is checked too."""
     link_loss_count: int = 2
@@ -44,6 +46,8 @@ class Bounds(NamedTuple):
     bank_disk_count: int = 0
     """One such event replaces the disks of any set of banks."""
     bank_disks: tuple = ("old", "empty")
+    backup_count: int = 0
+    """One such event replaces the backups of all nodes."""
     is_broadcast: bool = False
     """Each vote, and the loss of their link, reaches both coordinators at once."""
     blocked_links: frozenset = frozenset()
@@ -70,6 +74,8 @@ class State(NamedTuple):
     are_connected: tuple
     reported_chain: tuple
     budget: tuple
+    backups: tuple = ()
+    """The coordinators' disks and the banks' disks."""
 
 
 BUDGET_NAMES = [name for name in Bounds._fields if name.endswith("_count")][2:]
@@ -215,7 +221,7 @@ class Model:
             tuple(getattr(bounds, name) for name in BUDGET_NAMES),
         )
         if bounds.is_new_run:
-            return state
+            return self._back_up_disks(state)
         for server in self._servers:
             state = self._admit_standby(self._link_replicas(state, server)[-1], 2 * server)
             state = self._update(state, 2 * server + 1, "join_term")
@@ -224,7 +230,20 @@ class Model:
             state = self._send_roles(state, index, (2 * server, 2 * server + 1))
             for name in 2 * server, 2 * server + 1:
                 state = self._send_vote(state, index, name)
-        return state
+        state = self._back_up_disks(state)
+        return self._elect_standbys(state) if bounds.has_taken_over else state
+
+    def _elect_standbys(self, state):
+        """The replaced coordinators have yet to notice."""
+        for name in 1, 3:
+            state = self._lose_link(self._disconnect_replicas(state, name // 2), name)
+            for index in range(self.bounds.bank_count):
+                state = self._send_vote(self._send_roles(state, index, (name,)), index, name)
+        return self._commit_record(state, 1, 3)
+
+    def _back_up_disks(self, state):
+        disks = tuple((self._machines[x.machine].term, x.chain) for x in state.coordinators)
+        return state._replace(backups=(disks, tuple(bank[1:] for bank in state.banks)))
 
     # Events
 
@@ -448,25 +467,24 @@ class Model:
             later = later._replace(coordinators=replace_item(later.coordinators, name, coordinator))
             return self._disconnect_replicas(later, name // 2)
 
-        initial = self._initial
+        coordinator_backups, bank_backups = state.backups
+        for later in self._spend_budget(state, "backup_count"):
+            yield ("backup",), self._back_up_disks(later)
         for later in self._spend_budget(state, "restart_count"):
             for name in range(2 * len(self._servers)):
                 disk = self._get_machine(state, name).term, *state.coordinators[name][1:]
                 yield ("restart", name), restart_coordinator(later, name, *disk)
         for later in self._spend_budget(state, "coordinator_disk_count"):
             for name, kind in itertools.product(self._names, self.bounds.coordinator_disks):
-                backup = self._get_machine(initial, name).term, initial.coordinators[name].chain
-                yield (kind, name), restart_coordinator(later, name, *DISKS.get(kind, backup))
+                disk = DISKS.get(kind, coordinator_backups[name])
+                yield (kind, name), restart_coordinator(later, name, *disk)
         for later in self._spend_budget(state, "bank_disk_count"):
             choices = [
                 [
                     bank,
-                    *(
-                        self._start_bank(*old[1:] * (kind == "old"))
-                        for kind in self.bounds.bank_disks
-                    ),
+                    *(self._start_bank(*old * (kind == "old")) for kind in self.bounds.bank_disks),
                 ]
-                for bank, old in zip(state.banks, initial.banks, strict=True)
+                for bank, old in zip(state.banks, bank_backups, strict=True)
             ]
             for banks in itertools.islice(itertools.product(*choices), 1, None):
                 yield ("bank disks", [bank[1:] for bank in banks]), later._replace(banks=banks)

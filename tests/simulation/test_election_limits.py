@@ -13,14 +13,16 @@ from simulation.world import Node
 
 
 @pytest.mark.xfail(strict=True, raises=ViolationError, reason="it equals an ordinary restart")
-def test_emptied_banks_and_server_wait_for_the_other_servers_elected_coordinator():
+def test_banks_and_server_restored_to_the_moment_of_a_takeover_wait():
     with start_run() as run:
         run.observe_failover = lambda failover: None  # Only a replaced record is a violation.
         begin_training(run)
+        names = "orchestrator.1", *(node.name for node in run.world.silos)
+        images = {name: run.nodes[name].get_image() for name in names}
         heal_links = replace_active_pair(run)
         run.lose_node("helper.1")
-        for name in "orchestrator.1", *(node.name for node in run.world.silos):
-            run.replace_disk(name, DiskImage())
+        for name, image in images.items():
+            run.replace_disk(name, image)
         heal_links()
         run.run_for(20)
 

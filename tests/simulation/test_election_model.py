@@ -15,6 +15,9 @@ BOUNDS = {
     "three banks": ONE_SERVER._replace(bank_count=3, properties=ALL_PROPERTIES),
     "restarts": ONE_SERVER._replace(link_count=2, restart_count=1, properties=ALL_PROPERTIES),
     "restored banks": Bounds(bank_disk_count=2, bank_disks=("old",)),
+    "restored banks with stored votes": Bounds(
+        bank_disk_count=1, bank_disks=("old",), backup_count=1
+    ),
     "emptied banks": Bounds(bank_disk_count=1, bank_disks=("empty",)),
     "emptied banks in a new run": Bounds(is_new_run=True, bank_disk_count=1),
     "emptied banks and a link in a new run": Bounds(
@@ -28,6 +31,17 @@ BOUNDS = {
     ),
     "a coordinator disk of either server": Bounds(
         commit_count=0, link_loss_count=1, link_count=1, coordinator_disk_count=1
+    ),
+    "an emptied coordinator and lost votes": Bounds(
+        has_taken_over=True,
+        commit_count=0,
+        link_loss_count=0,
+        link_count=1,
+        coordinator_disk_count=1,
+        coordinator_disks=("empty",),
+        bank_disk_count=1,
+        bank_disks=("old",),
+        properties=("fork",),
     ),
     "two emptied coordinators": Bounds(
         commit_count=0, coordinator_disk_count=2, coordinator_disks=("empty",)
@@ -169,6 +183,11 @@ MUTANTS = {
     "one coordinator's report of a link counts": (
         Edit(f"{_VOTES}.observe_roles", "len(linked_roles) == 2 and ", ""),
         "restored banks",
+        "fork",
+    ),
+    "a pair that has lost a disk counts for the other server": (
+        Edit(f"{_VOTES}.observe_roles", "|= role.is_current", "= True"),
+        "an emptied coordinator and lost votes",
         "fork",
     ),
     "an empty standby starts a run": (

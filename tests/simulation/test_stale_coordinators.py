@@ -34,6 +34,13 @@ def create_earlier_images():
         return {name: node.get_image() for name, node in run.nodes.items()}
 
 
+def wait_for_pending_record(run):
+    """Return once the orchestrator has stored a record that the helper has yet to confirm."""
+    points = []
+    run.world.on_point = lambda process, point_name: points.append(point_name)
+    run.wait_until(lambda: "send ChainCommit" in points)
+
+
 def replace_active_pair(run):
     """The active coordinators are cut off together. Return the function that ends that."""
     heal_links = run.cut_links(SERVER_NAMES, list_other_names(run, SERVER_NAMES))
@@ -54,6 +61,98 @@ def test_banks_that_lost_their_disks_elect_no_replaced_pair(disk):
         run.expect_stall(15)
         for end_fault in end_faults:
             end_fault()
+        run.check_models()
+
+
+@pytest.mark.parametrize("names", [STANDBY_NAMES, STANDBY_NAMES[::-1]], ids=str)
+@pytest.mark.parametrize(
+    ("coordinator_disk", "bank_disk"),
+    [("empty", "empty"), ("empty", "newest"), ("old", "newest"), ("newest", "empty")],
+)
+def test_emptied_banks_and_server_wait_for_the_other_servers_elected_coordinator(
+    names, coordinator_disk, bank_disk
+):
+    """The newest backup is from the moment of the takeover. The linked pair also restarts."""
+    restored_name, lost_name = names
+    with start_run(step_count=20) as run:
+        run.observe_failover = lambda failover: None  # Only a replaced record is a violation.
+        begin_training(run)
+        images = {("empty", name): DiskImage() for name in run.nodes}
+        for disk in "old", "newest":
+            run.advance_by(3)
+            images |= {(disk, name): node.get_image() for name, node in run.nodes.items()}
+        heal_links = replace_active_pair(run)
+        end_fault = run.lose_node(lost_name)
+        run.replace_disk(restored_name, images[coordinator_disk, restored_name])
+        for node in run.world.silos:
+            run.replace_disk(node.name, images[bank_disk, node.name])
+        heal_links()
+        run.expect_stall(10)
+        for name in restored_name, restored_name.removesuffix(".1"):
+            run.restart_node(name)
+        run.expect_stall(10)
+        end_fault()
+        run.check_models()
+
+
+@pytest.mark.parametrize("names", [SERVER_NAMES, SERVER_NAMES[::-1]], ids=str)
+def test_restarted_banks_rely_on_a_pair_that_has_committed_since_it_lost_a_disk(names):
+    with start_run() as run:
+        begin_training(run)
+        run.replace_disk(f"{names[0]}.1", DiskImage())
+        run.wait_for_standbys(f"{names[0]}.1")
+        run.advance_by(3)
+        run.lose_node(names[1])
+        for node in run.world.silos:
+            run.restart_node(node.name)
+        run.advance_by(3)
+
+
+@each_server
+@pytest.mark.parametrize("disk", ["old", "empty"])
+def test_stored_votes_of_restored_banks_replace_no_record(name, disk):
+    """They elect one restored coordinator again. The other server's has left their term."""
+    with start_run(step_count=25) as run:
+        run.observe_failover = lambda failover: None  # Only a replaced record is a violation.
+        begin_training(run)
+        end_faults = [run.lose_node(standby_name) for standby_name in STANDBY_NAMES]
+        run.advance_by(3)
+        images = {node.name: node.get_image() for node in run.world.silos}
+        images[name] = run.nodes[name].get_image() if disk == "old" else DiskImage()
+        for end_fault in end_faults:
+            end_fault()
+        run.wait_for_standbys(*STANDBY_NAMES)
+        wait_for_pending_record(run)
+        heal_links = replace_active_pair(run)
+        end_faults = [run.lose_node(standby_name) for standby_name in STANDBY_NAMES]
+        trace_length = len(run.world.trace)
+        for node_name, image in images.items():
+            run.replace_disk(node_name, image)
+        heal_links()
+        run.expect_stall(10)
+        assert f"begin_term on {name}:" in "".join(run.world.trace[trace_length:])
+        for end_fault in end_faults:
+            end_fault()
+        run.check_models()
+
+
+@pytest.mark.parametrize("name", STANDBY_NAMES)
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_replaced_pair_confirms_no_pending_record_with_an_emptied_coordinator(name, is_restarted):
+    """The replaced pair keeps its session, or the emptied one's replica needs a new one."""
+    (other_name,) = set(STANDBY_NAMES) - {name}
+    with start_run(step_count=20) as run:
+        run.observe_failover = lambda failover: None  # Only a replaced record is a violation.
+        begin_training(run)
+        wait_for_pending_record(run)
+        heal_links = replace_active_pair(run)
+        end_fault = run.lose_node(other_name)
+        run.replace_disk(name, DiskImage())
+        if is_restarted:
+            run.restart_node(name.removesuffix(".1"))
+        heal_links()
+        run.expect_stall(10)
+        end_fault()
         run.check_models()
 
 

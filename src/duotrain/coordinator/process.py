@@ -286,11 +286,23 @@ class Coordinator:
     async def _get_peer_connection(self) -> Connection:
         node = self._node
         if node.server_index == 0:
-            has_standby = node.server.standby is not None
-            hello = RankedPeerHello(node.get_role()) if has_standby else messages.PeerHello()
-            node.peer.connection = await node.finder.connect_active(hello)
+            node.peer.connection = await self._connect_helper()
             # If it has closed already, its session ends at once and the next one reconnects.
             return node.peer.connection
         while node.peer.connection is None or node.peer.connection.is_closed:
             await node.changes.wait_for_change()
         return node.peer.connection
+
+    async def _connect_helper(self) -> Connection:
+        """A coordinator that accepts no client may have been replaced. It opens no session, in
+        which the helper could confirm its pending record in place of its successor's."""
+        node = self._node
+        while True:
+            if (role := node.get_role()).is_active:
+                has_standby = node.server.standby is not None
+                hello = RankedPeerHello(role) if has_standby else messages.PeerHello()
+                connection = await node.finder.connect_active(hello)
+                if node.get_role().is_active:
+                    return connection
+                connection.close()
+            await asyncio.sleep(SERVER_POLL_SECONDS)

@@ -40,6 +40,7 @@ class CoordinatorRole(BaseMessage, frozen=True):
         record_count: The length of its chain while it is linked, or else None.
         link_term_number: The term that it shares with the other while they are linked, or else 0.
         setup_hash: That of its chain's first record, or empty.
+        is_current: It is linked, and has committed since any sign that either one lost its disk.
     """
 
     replica_index: ReplicaIndex = 0
@@ -51,6 +52,7 @@ class CoordinatorRole(BaseMessage, frozen=True):
     record_count: Index | None = None
     link_term_number: Index = 0
     setup_hash: bytes = b""
+    is_current: bool = False
 
     def get_rank(self) -> tuple[float, bool]:
         """A replaced coordinator that has not noticed ranks below its successor."""
@@ -93,7 +95,7 @@ class ChainPosition(msgspec.Struct, frozen=True):
 
 
 class ReplicaState(BaseMessage, frozen=True):
-    """Each one's first message. The fields after term_number rank the two, in this order."""
+    """Each one's first message. The fields from chain to is_active rank the two, in order."""
 
     term_number: Index
     chain: ChainPosition
@@ -101,6 +103,7 @@ class ReplicaState(BaseMessage, frozen=True):
     is_candidate: bool
     was_elected: bool
     is_active: bool
+    min_current_record_count: Index = 0
 
 
 class ChainComparison(BaseMessage, frozen=True):

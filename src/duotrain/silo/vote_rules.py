@@ -5,6 +5,9 @@ A bank cannot tell a restart from a restore, which loses its head and its votes.
 That server then has every record, and no election that the process has missed. A record that the
 bank receives proves nothing, because a replaced coordinator has records too. Nor does an elected
 coordinator, because banks that had lost their votes may have elected it.
+
+A linked pair that has lost a disk can lack records too. So it counts for the other server's
+election only while no lost disk is evident: the pair is current, and the bank has a head.
 """
 
 from collections.abc import Collection
@@ -29,6 +32,9 @@ class VoteMachine:
         """Some server has no standby, so its coordinator has every record and no chain can fork."""
         self._min_record_counts: tuple[int, ...] | None = None
         """What a candidate of each server must have, once this process has caught up."""
+        self._linked_indexes: frozenset[int] = frozenset()
+        """The servers whose coordinators this process has heard while they were linked."""
+        self._has_current_pair = False
         self._setup_hash = b""
 
     def is_own_run(self, role: CoordinatorRole, seen: SeenChain) -> bool:
@@ -48,6 +54,8 @@ class VoteMachine:
             # The helper confirms a record first, so the other server can have one less.
             counts = [(role.record_count or 0) - (index != server_index) for index in range(2)]
             self._min_record_counts = tuple(map(max, counts, self._min_record_counts or (0, 0)))
+            self._linked_indexes |= {server_index}
+            self._has_current_pair |= role.is_current
             self._setup_hash = self._setup_hash or role.setup_hash
 
     def choose_vote(
@@ -72,7 +80,14 @@ class VoteMachine:
         if record_count < seen.record_count:
             return False
         if self._min_record_counts is not None:
-            return record_count >= self._min_record_counts[server_index]
+            has_head = seen.record_count > 0 or seen.is_rewinding
+            has_witness = server_index in self._linked_indexes or (
+                self._has_current_pair and has_head
+            )
+            is_new = role.term_number == 0 or record_count == 0  # It was never linked, or is empty.
+            has_records = record_count >= self._min_record_counts[server_index]
+            if has_witness or is_new or not has_records:
+                return has_records
         if self._has_sole_coordinator:
             return seen.is_rewinding or seen.record_count > 0 or record_count <= 1
         is_start = seen.is_rewinding or record_count == 0

@@ -274,7 +274,7 @@ class Failover:
 
     async def _change_term(self, term: StoredTerm, is_linked: bool) -> None:
         """Call with `_term_lock`, and never cancel it while the process continues."""
-        if not term.is_candidate:
+        if self._terms.must_deactivate(term, self._ledger.record_count):
             self._terms.deactivate()
             self._apply_terms()
         if term != self._terms.term:
@@ -310,6 +310,7 @@ class Failover:
             self._monitor.record_event("recovery", action="begin_term", detail=detail)
         elif not terms.is_active and not isinstance(self._role, LogFollower):
             ledger.close_session()
+            self._sender.discard_confirmable_entry()
             for connection in self._clients:
                 connection.close()
             set_standby_marker(options.state_directory, True)

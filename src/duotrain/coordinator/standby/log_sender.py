@@ -110,6 +110,10 @@ class LogSender:
         self._changes.notify()
         await self._changes.wait_until(is_replicated)
 
+    def discard_confirmable_entry(self) -> None:
+        """Call when this coordinator stops being active. A successor may replace that entry."""
+        self._confirmable = None
+
     async def replicate_plan(self) -> None:
         self._changes.notify()
         await self._changes.wait_until(lambda: self._is_independent() or self._is_plan_copied())

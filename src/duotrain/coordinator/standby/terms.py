@@ -9,11 +9,13 @@ certain that the other coordinator cannot become active. There are two ways to b
   other begins the next. It is alone until it admits its standby as a second candidate.
 - They are not linked, and a majority of the banks has elected it. A bank votes once per term.
 
-Disks can be lost or restored, so three further rules limit the harm of a wrong election.
+Disks can be lost or restored, so four further rules limit the harm of a wrong election.
 
 - Two chains of which neither is a prefix of the other form no link, unless a rewind separates them.
 - A coordinator that is neither linked nor alone accepts no client.
 - Only a linked coordinator reports that a record is lost. Any other resigns until it is linked.
+- If two coordinators link with different terms or chains, one may have lost a disk on which it was
+  elected. They are *current* only after a further commit, which the other server must confirm.
 
 No rule depends on a clock. tests/simulation/election_model.py explores every schedule of a bounded
 model, and journal/election-rules.md has the argument.
@@ -28,11 +30,15 @@ LinkAction = Literal["lead", "follow", "discard", "refuse", "exit"]
 
 
 class StoredTerm(NamedTuple):
-    """The default is that of an empty state directory."""
+    """The default is that of an empty state directory.
+
+    With fewer records than min_current_record_count, both coordinators may lack confirmed ones.
+    """
 
     number: int = 0
     is_candidate: bool = True
     was_elected: bool = False
+    min_current_record_count: int = 0
 
 
 def outranks_replica(own: ReplicaState, other: ReplicaState, replica_index: int) -> bool:
@@ -65,12 +71,19 @@ def choose_link_action(
 
 def create_link_term(own: ReplicaState, other: ReplicaState, is_leader: bool) -> StoredTerm:
     """The leader may store its term only after the follower has."""
-    return StoredTerm(max(own.term_number, other.term_number) + 1, is_candidate=is_leader)
+    min_count = max(own.min_current_record_count, other.min_current_record_count)
+    shorter_count, longer_count = sorted(state.chain.record_count for state in (own, other))
+    # An intact standby's chain differs by at most one record, and so can the other server's.
+    has_similar_chain = shorter_count > 0 and longer_count <= shorter_count + 1
+    if not has_similar_chain or own.term_number != other.term_number:
+        min_count = max(min_count, longer_count + 2 if longer_count else 1)
+    number = max(own.term_number, other.term_number) + 1
+    return StoredTerm(number, is_candidate=is_leader, min_current_record_count=min_count)
 
 
 class TermMachine:
-    """The owner passes a term to `enter_term` only once it is durable. Before it stores one in
-    which this coordinator is no candidate, it calls `deactivate`."""
+    """The owner passes a term to `enter_term` only once it is durable. Before it stores one for
+    which `must_deactivate` is true, it calls `deactivate`."""
 
     def __init__(self, replica_index: int, silo_count: int, term: StoredTerm) -> None:
         self.term = term
@@ -98,9 +111,8 @@ class TermMachine:
         numbers = {vote.term_number for vote in self.votes.values()}
         number = max([self.term.number, *filter(self._has_majority_reached, numbers)])
         term = self.term
-        return ReplicaState(
-            number, chain, self.is_alone, term.is_candidate, term.was_elected, self.is_active
-        )
+        flags = self.is_alone, term.is_candidate, term.was_elected, self.is_active
+        return ReplicaState(number, chain, *flags, term.min_current_record_count)
 
     def create_role(self, chain: ChainPosition, may_ask_for_votes: bool) -> CoordinatorRole:
         """A bank answers each role with its vote. A coordinator that gets no majority of those
@@ -116,6 +128,7 @@ class TermMachine:
             record_count=chain.record_count if self.is_linked else None,
             link_term_number=self.term.number if self.is_linked else 0,
             setup_hash=chain.setup_hash,
+            is_current=self.is_linked and chain.record_count >= self.term.min_current_record_count,
         )
 
     def is_term_obsolete(self) -> bool:
@@ -142,13 +155,21 @@ class TermMachine:
         for vote in set(self.votes.values()):
             is_own = vote.replica_index == self._replica_index and vote.term_number >= min_number
             if is_own and self._has_majority(vote.__eq__):
-                term = StoredTerm(vote.term_number, is_candidate=True, was_elected=True)
+                term = self.term._replace(
+                    number=vote.term_number, is_candidate=True, was_elected=True
+                )
                 return None if self.is_elected and term == self.term else term
         other_vote = Vote(number, 1 - self._replica_index)
         has_lost = self._has_majority(lambda vote: vote.term_number > number or vote == other_vote)
         if has_lost and self.term.is_candidate and self.end_hash is None:
-            return StoredTerm(number, is_candidate=False)
+            return self.term._replace(is_candidate=False, was_elected=False)
         return None
+
+    def must_deactivate(self, term: StoredTerm, record_count: int) -> bool:
+        """A leader that may have been replaced ends its session, so that its new link confirms no
+        pending record from the other server's replaced coordinator."""
+        is_current = record_count >= term.min_current_record_count
+        return not (term.is_candidate and (is_current or self.is_alone or term.was_elected))
 
     def enter_term(self, term: StoredTerm, is_linked: bool) -> None:
         """Apply a result of `count_votes` or, with is_linked, of `create_link_term`."""
@@ -167,7 +188,7 @@ class TermMachine:
 
     def join_term(self) -> None:
         """The new `term` need not be durable: without it, this coordinator has fewer rights."""
-        self.term = StoredTerm(self.term.number, is_candidate=True)
+        self.term = self.term._replace(is_candidate=True)
 
     def lose_link(self) -> None:
         self.is_linked, self._responsive_indexes = False, frozenset()
