@@ -35,7 +35,7 @@ from duotrain.net.connection import Connection
 from duotrain.protocol import messages
 from duotrain.protocol.data_messages import ReleasedPart
 from duotrain.protocol.failures import RunHalted
-from duotrain.protocol.release_policy import requires_consent
+from duotrain.protocol.release_policy import RunTerms, describe_minimums_refusal, requires_consent
 from duotrain.ring.types import Words
 from duotrain.runtime.options import NodeOptions
 from duotrain.runtime.state_owner import store_synchronized_rewind_count
@@ -179,6 +179,16 @@ class PeerSession:
         options = node.options.replace_setup_version(version)
         return options, options.create_model()
 
+    def _halt_below_minimums(self, options: NodeOptions, silos: SiloRegistry, name: str) -> None:
+        """Do nothing in mid-run or after an export: the bank may only have omitted its option."""
+        head, job, run = self._node.ledger.head, options.job, options.consortium.run
+        if head and head.step and (options.stop_step is None or head.kind == "export"):
+            return
+        if not self._halt.done():
+            terms = RunTerms(job, run, silos.layout.stream.training_row_count)
+            step = min(options.stop_step or job.training.steps, job.training.steps)
+            self._halt.set_exception(RunHalted(describe_minimums_refusal(terms, step, name)))
+
     def _open_registry(self, options: NodeOptions, model: SplitModel) -> SiloRegistry:
         node = self._node
         storage_key = options.identity.storage_key
@@ -190,6 +200,7 @@ class PeerSession:
         self._admission.registry = silos = SiloRegistry(options, source, node.changes)
         node.shutdown.silos = silos
         silos.on_check_result = node.range_checks.handle_result
+        silos.on_minimums_refusal = functools.partial(self._halt_below_minimums, options, silos)
         if (head := node.ledger.head) and head.kind == "export":
             job = options.job  # Only the silos know whether early stopping ended the run.
             is_last = head.step in (job.training.steps, options.stop_step)

@@ -281,6 +281,13 @@ class Finished(BaseMessage, frozen=True):
     """Silo to orchestrator: it has received Finish, so the servers may exit."""
 
 
+class MinimumsRefusal(BaseMessage, frozen=True):
+    """Silo to both coordinators: it exits, because a model would be below the minimums.
+
+    The silo's error can have counts that no server may learn, so it is not sent.
+    """
+
+
 class RunEnded(BaseMessage, frozen=True, omit_defaults=True):
     """Every silo has the export with record_hash. Unless is_final, a later --steps may resume the
     run. Between the coordinators and to workers, which send it back as an acknowledgement."""
@@ -562,6 +569,6 @@ ControlMessage = (
     | KnownReplicas | Propose | Accept | Begin | Opening | Waiting | DiskFault | LedgerMessage
     | WorkerWeights | Echo | RoundTrip | ProbeLinks | LinkReport | Members | Progress | Traffic
     | SessionConfig | Subscribe | RecordDelivery | PayloadRequest | ReleasedHalf | Applied | Done
-    | SetupVersion | OwnMetrics | FinalizePlan | FinalPlan
+    | SetupVersion | OwnMetrics | FinalizePlan | FinalPlan | MinimumsRefusal
     | CheckShare | ChecksPassed | FailedCheck | UnclearedCheck
 )  # fmt: skip

@@ -33,10 +33,15 @@ PLAINTEXT_OPTION = "--allow-plaintext"
 FRACTION_DIGIT_COUNT = 3
 """Two fractions then differ by about 100 or more of `release_bound.MIN_ROW_COUNT` rows."""
 
+_MINIMUMS_REMEDY = f"use more steps or rows, or have every bank connect with {SHARING_OPTION}"
 _EVALUATION_DISCLOSURE = (
     "this run gives the banks exact metrics of a model that it has not trained, and the difference "
     "of two such runs shows the loss and the labels of the rows that only one of them has"
 )
+
+
+class BelowMinimumsError(RunHalted):
+    """The model of a release would be below the minimums, and some bank does not consent."""
 
 
 def is_validation_due(job: Job, step: int) -> bool:
@@ -169,7 +174,7 @@ def check_minimums(
 ) -> None:
     """Raise RunHalted if the model of step is below the minimums, and some banks do not consent."""
     if refusing_names and (shortfall := describe_shortfall(job, step, training_row_count)):
-        raise RunHalted(
+        raise BelowMinimumsError(
             f"{shortfall}, so it would expose rows of {', '.join(refusing_names[:5])} to the other "
             f"banks; change the job, use more steps or rows, or have every bank connect with "
             f"{SHARING_OPTION}"
@@ -186,27 +191,44 @@ def check_setup_minimums(
     job, _, row_count = terms
     if not (bounds := list_model_bounds(job, step, row_count)):
         return
-    remedy = f"use more steps or rows, or have every bank connect with {SHARING_OPTION}"
     significant_count = totals.count_significant_rows(bounds[0].row_count) if totals else None
     if significant_count is not None and (
         shortfall := describe_shortfall(job, step, row_count, significant_count)
     ):
-        raise RunHalted(
+        raise BelowMinimumsError(
             f"without the rows whose data.weight is below {get_min_weight(job):g}, {shortfall}, "
-            f"so it would expose rows to the other banks; {remedy}"
+            f"so it would expose rows to the other banks; {_MINIMUMS_REMEDY}"
         )
     minimum = count_release_minimum(job, step, row_count)
     if comparison and minimum > comparison.factor * count_job_minimum(job, row_count):
-        classes = "of each class"
-        if isinstance(job.model.loss, MseSpec):
-            classes = "on each side of loss.target_mean"
-        if job.data.weight:
-            classes += ", counted by data.weight relative to the largest"
-        raise RunHalted(
+        raise BelowMinimumsError(
             f"a model of {step:,} step(s) is below the minimum, so it would expose rare rows to "
-            f"the other banks: it needs about {math.ceil(minimum):,} training rows {classes}, "
-            f"without those of any one bank; {remedy}"
+            f"the other banks: it needs {_describe_class_minimum(job, minimum)}; {_MINIMUMS_REMEDY}"
         )
+
+
+def _describe_class_minimum(job: Job, minimum: float) -> str:
+    classes, factors = "of each class", ["data.weight"] * bool(job.data.weight)
+    if isinstance(job.model.loss, MseSpec):
+        classes = "on each side of loss.target_mean"
+        factors.append("their distance from it")
+    if factors:
+        classes += f", counted by {' and '.join(factors)} relative to the largest"
+    return (
+        f"about {math.ceil(minimum):,} training rows {classes}, without duplicates and without "
+        "those of any one bank"
+    )
+
+
+def describe_minimums_refusal(terms: "RunTerms", step: int, name: str) -> str:
+    """Return a server's reason for the bank's BelowMinimumsError, from public values only."""
+    job, _, row_count = terms
+    minimum = max(count_job_minimum(job, row_count), count_release_minimum(job, step, row_count))
+    return (
+        f"{name} refuses a model below the minimums, which include "
+        f"{_describe_class_minimum(job, minimum)}, and its own error names the one that is missed; "
+        f"{_MINIMUMS_REMEDY}"
+    )
 
 
 def check_training_minimums(

@@ -1,12 +1,14 @@
 """The objects that last as long as a silo's process, and that its shorter-lived parts share."""
 
-from collections.abc import Callable
+import contextlib
+from collections.abc import Callable, Iterator
 from typing import NamedTuple
 
 from duotrain.monitoring.monitor import Monitor
 from duotrain.monitoring.wait_report import SiloStatus
 from duotrain.net.endpoint import Endpoint
 from duotrain.protocol import messages
+from duotrain.protocol.release_policy import BelowMinimumsError
 from duotrain.runtime.congestion_detector import CongestionDetector
 from duotrain.runtime.options import NodeOptions
 from duotrain.silo.exit_gate import ExitGate
@@ -34,6 +36,15 @@ class SiloNode(NamedTuple):
     """Sends a message to the coordinators of the current session."""
     files: FileWriter
     """Runs every call of the follower that may fsync."""
+
+    @contextlib.contextmanager
+    def exit_below_minimums(self) -> Iterator[None]:
+        """The servers lack the setup's results, so they would wait for this silo after its exit."""
+        try:
+            yield
+        except BelowMinimumsError as error:
+            self.broadcast(messages.MinimumsRefusal())
+            self.exit_gate.request_exit(error)  # It precedes the servers' less specific Finish.
 
     async def write_changes(self) -> None:
         if self.follower.has_changes:

@@ -83,7 +83,8 @@ class OpenAttempts:
         spec, changes = attempt.attempt, self._node.changes
         try:
             await changes.wait_until(lambda: self._inputs.has_open_tables or spec.kind == "setup")
-            await attempt.run(self._orchestrator)
+            with self._node.exit_below_minimums():
+                await attempt.run(self._orchestrator)
         except HaltError as error:
             self._node.exit_gate.request_exit(error)
         except RangeError as error:

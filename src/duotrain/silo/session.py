@@ -167,7 +167,8 @@ class SiloSession:
         has_steps = follower.replay.checkpoint_index or (head and head.step)
         if not (options.allows_gradient_sharing or has_model or has_steps or run.release_step == 0):
             terms = RunTerms(options.job, run, context.layout.stream.training_row_count)
-            follower.check_minimums(terms, options.identity.name)
+            with self._node.exit_below_minimums():
+                follower.check_minimums(terms, options.identity.name)
 
     def _compute_warm_start_tag(self, first_key: Seed, second_key: Seed) -> bytes:
         if self._node.options.job.model.warm_start is None:

@@ -32,16 +32,30 @@ def test_too_few_rows_of_a_class_need_every_consent(tmp_path):
         assert release_model(run, None)["model_digest"] == run.workspace.compute_reference_digest()
 
 
-def test_every_bank_without_consent_reports_the_class_minimum(tmp_path):
+@pytest.mark.parametrize("refusing_count", [1, 4])
+def test_every_node_reports_the_class_minimum(tmp_path, refusing_count):
     job = {"model": {"silo": []}, "training": {"steps": 12}}
     with create_run(create_workspace(tmp_path, (200,) * 4, job)) as run:
         run.control.set_release_minimums(class_row_count=1000)
-        names = [f"bank-{index:03}" for index in range(4)]
-        for name in names:
-            run.nodes[name].flags[CONSENT_FLAG] = None
+        for index in range(refusing_count):
+            run.nodes[f"bank-{index:03}"].flags[CONSENT_FLAG] = None
         start_until_step(run, None)
-        for line in run.expect_failures(*names):
-            assert "training rows of each class" in line
+        lines = run.expect_failures(*run.nodes)
+    assert all("training rows of each class" in line for line in lines)
+    assert any(line.startswith("error: a model of 12 step(s) is below") for line in lines)
+
+
+def test_servers_wait_for_a_bank_that_restarts_without_its_consent(tmp_path):
+    with create_private_run(tmp_path, steps=12) as run:
+        run.control.set_release_minimums(class_row_count=50)
+        run.nodes[REFUSING_NAME].flags[CONSENT_FLAG] = True
+        train_until_step(run, 3)
+        run.nodes[REFUSING_NAME].flags[CONSENT_FLAG] = None
+        start_until_step(run, None)
+        assert "training rows of each class" in run.expect_failures(REFUSING_NAME)[0]
+        run.nodes[REFUSING_NAME].flags[CONSENT_FLAG] = True
+        run.start_nodes(REFUSING_NAME)
+        assert run.finish()["model_digest"] == run.workspace.compute_reference_digest()
 
 
 @pytest.mark.parametrize(
@@ -57,7 +71,14 @@ def test_consenting_bank_applies_the_minimums_for_an_absent_one(tmp_path, minimu
         train_until_step(run, 3)
         run.set_run_table(release_step=3)
         run.nodes["orchestrator"].flags["absence-timeout"] = 1
-        assert reason in expect_halt(run, None, OTHER_NAME, REFUSING_NAME)
+        start_until_step(run, None, REFUSING_NAME)
+        for node in run.nodes.values():
+            node.is_supervised = False
+        bank_line, server_line = run.expect_failures(OTHER_NAME, "orchestrator")
+        assert reason in bank_line
+        assert f"{OTHER_NAME} refuses a model below the minimums" in server_line
+        assert "48" not in server_line  # Only the banks know the count of significant rows.
+        run.stop_nodes(*run.nodes)
         assert list_steps(run, "export") == []
         run.nodes[REFUSING_NAME].flags[CONSENT_FLAG] = True
         assert release_model(run, None)["steps"] == 3

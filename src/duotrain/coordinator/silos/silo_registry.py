@@ -49,6 +49,7 @@ class SiloRegistry:
         self.on_message: Callable[[SiloLink, Any], None] = lambda link, message: None
         self.on_disconnection: Callable[[SiloLink], None] = lambda link: None
         self.on_check_result: Callable[[Connection, Any], None] = lambda connection, result: None
+        self.on_minimums_refusal: Callable[[str], None] = lambda name: None
         self._options = options
         self._indexes = {name: index for index, name in enumerate(names)}
         self._source = source
@@ -255,6 +256,9 @@ class SiloRegistry:
                 return
             elif isinstance(message, messages.ChecksPassed | messages.FailedCheck):
                 self.on_check_result(connection, message)
+                return
+            elif type(message) is messages.MinimumsRefusal:
+                self.on_minimums_refusal(link.name)
                 return
             elif not isinstance(
                 message, messages.Done | messages.Failure | messages.Pong | messages.FinalPlan
