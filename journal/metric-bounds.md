@@ -54,6 +54,8 @@ undecided validation does not count. The cost is that a constant metric does not
 One test job that stopped at step 12 now runs all 40. A job that overfits, with `min_delta` 0 or 0.001 and either of two metrics, stopped at steps
 525 to 700, against 525 to 650 in 0.2.0.
 
+New runs have since gone back to the estimates, and [count an undecided validation half](bugs/constant-metric-never-stopped.md).
+
 ## Slow uplinks
 
 Keeping the sub-bins kept [their slow upload](bugs/late-dealer-with-large-messages.md). One bank's two replicas shared a throttled

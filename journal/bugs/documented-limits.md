@@ -6,8 +6,6 @@
 
 | Symptom | Cause, and what a fix needs | Test |
 |---|---|---|
-| A constant metric never stops a run | Equal bounds that are wider than `min_delta` always allow an improvement. A fix needs the best upper bound in the checkpointed state | `test_constant_metric_with_wide_bounds_stops_the_run` |
-| `release_best` and early stopping can select different steps | One compares estimates, and the other lower bounds. Either change alters which model a job releases | `test_release_best_selects_the_best_step_of_early_stopping` |
 | Banks can run different code for one module | The fingerprint's inputs end at 32. A hash of the captured graph would differ between PyTorch versions | `test_fingerprint_differs_for_code_that_differs_only_on_large_inputs` |
 | ONNX marks rows that `predict` scores | The graph has no arithmetic on text for exponents and offsets | `test_graph_scores_every_notation_that_predict_scores` |
 | `synth` writes other rows without AVX-512 | It uses NumPy's `exp`, `sinh` and `power`. Exact versions would change every published digest. The test imitates another kernel by one unit in the last place | `test_rows_do_not_depend_on_the_rounding_of_the_processor` |

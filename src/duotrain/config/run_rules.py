@@ -198,6 +198,11 @@ class RunRules(msgspec.Struct, frozen=True):
         return self.setup_version >= 7
 
     @property
+    def stops_by_lower_bounds(self) -> bool:
+        """Whether early stopping compares lower bounds, and ignores an undecided validation."""
+        return self.setup_version < 7
+
+    @property
     def compares_class_counts(self) -> bool:
         """Whether the setup of a private job compares each class's row count with its minimum."""
         return self.setup_version >= 7

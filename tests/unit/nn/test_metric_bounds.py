@@ -123,8 +123,12 @@ def test_stored_run_has_the_same_values_without_bounds(compute_bounded):
         ([0.8, 0.7, 0.9, 0.8, 0.8], 0.02, 4),
     ],
 )
-def test_early_stopping_counts_only_what_the_bounds_prove(values, radius, expected_index):
-    job, state = create_job(stopping_metric="roc_auc"), create_early_stopping_state()
+@pytest.mark.parametrize("rules", [RunRules(), RunRules(setup_version=6)])
+def test_early_stopping_counts_fully_only_what_the_bounds_prove(
+    values, radius, expected_index, rules
+):
+    job = create_job(stopping_metric="roc_auc").replace_rules(rules)
+    state = create_early_stopping_state()
     for index, value in enumerate(values):
         bounds = {"roc_auc_lower": value - radius, "roc_auc_upper": value + radius}
         state, should_stop = update_early_stopping(job, state, {"roc_auc": value} | bounds)
@@ -136,18 +140,18 @@ def test_printed_bounds_are_rounded_outward():
     assert format_metrics(metrics) == "row_count 1,200, recall 0.5000 (0.4999 to 0.5001)"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="equal bounds allow an improvement")
-def test_constant_metric_with_wide_bounds_stops_the_run():
-    job, state = create_job(stopping_metric="roc_auc"), create_early_stopping_state()
+@pytest.mark.parametrize(("setup_version", "expected_indexes"), [(7, [4]), (6, [])])
+def test_constant_metric_with_wide_bounds_stops_the_run(setup_version, expected_indexes):
+    """A stored run keeps its rule, so that its replay ends at the same step."""
+    job = create_job(stopping_metric="roc_auc").replace_rules(RunRules(setup_version))
+    state, stop_indexes = create_early_stopping_state(), []
     metrics = {"roc_auc": 0.8, "roc_auc_lower": 0.78, "roc_auc_upper": 0.82}
-    for _ in range(100):
+    for index in range(100):
         state, should_stop = update_early_stopping(job, state, metrics)
-    assert should_stop
+        stop_indexes += [index] * should_stop
+    assert stop_indexes[:1] == expected_indexes
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="one compares estimates, the other bounds"
-)
 def test_release_best_selects_the_best_step_of_early_stopping():
     job, state = create_job(stopping_metric="roc_auc"), create_early_stopping_state()
     job = replace(job, validation=replace(job.validation, release_best="roc_auc"))
