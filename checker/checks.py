@@ -291,6 +291,16 @@ def check_randomness(history, limits):
     yield from (f"attempt {item} repeats" for item, count in counts.items() if count > 1)
 
 
+def check_material(history, limits):
+    if history.deployment.job.get("mode") == "plaintext":
+        return
+    entries, nodes = history.entries["material"], history.deployment.nodes
+    recorded_silos = {nodes[entry["node"]].party for entry in entries if entry["items"]}
+    yield from (f"{name} has no `material` entry" for name in {*history.silos} - recorded_silos)
+    counts = Counter(item for entry in entries for item in entry["items"])
+    yield from (f"material {item} was sent {n} times" for item, n in counts.items() if n > 1)
+
+
 def check_audits(history, limits):
     for host, entry in history.get_latest_entries("audit").items():
         if entry["exit_status"]:
@@ -500,6 +510,7 @@ def measure_history(history, limits):
         "step_reports": len(history.reports),
         "silo_heads": sum(bool(entry.get("head")) for entry in history.entries["health"]),
         "fingerprints": sum(len(entry["items"]) for entry in history.entries["fingerprints"]),
+        "material_fingerprints": sum(len(entry["items"]) for entry in history.entries["material"]),
         "scanned_bytes": sum(entry["size_bytes"] for entry in history.entries["scan"]),
         "timed_restarts": len(restart_seconds),
         "worst_ready_to_commit_seconds": round(max(restart_seconds, default=0), 2),
@@ -524,6 +535,7 @@ CHECKS = (
     check_absences,
     check_digests,
     check_randomness,
+    check_material,
     check_audits,
     check_plaintext,
     consent_checks.check_consent,

@@ -14,6 +14,7 @@ from checker import formats, product
 from checker.deployment import SERVERS
 from checker.processes import NodeFiles
 from checker.records import RecordWriter, parse_json_lines, read_entries
+from checker.tap import create_tap_environment
 
 POLL_SECONDS = 0.2
 SAMPLE_SECONDS = 2
@@ -89,10 +90,14 @@ class NodeRecorder:
             missing_payloads=formats.find_missing_payloads(state_directory) if chain else [],
         )
         arguments = [*self.node.arguments, "--state-dir", state_directory]
+        environment = None
+        if self.node.role == "silo":
+            environment = create_tap_environment(self.node, self.files.directory)
         with self.files.output_path.open("ab") as output:
             process = subprocess.Popen(
                 product.create_command(*arguments, python=self.python),
                 cwd=self.deployment.directory,
+                env=environment,
                 stdin=subprocess.DEVNULL,
                 stdout=output,
                 stderr=output,

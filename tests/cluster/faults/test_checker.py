@@ -9,6 +9,7 @@ import shutil
 import socket
 import sqlite3
 from contextlib import ExitStack, closing
+from pathlib import Path
 
 import blake3
 import msgspec
@@ -17,6 +18,7 @@ import pytest
 from safetensors import safe_open
 from safetensors.numpy import load_file, save_file
 
+import duotrain
 from checker import checks, collector, consent_checks, formats, leaks, product, recovery_checks
 from checker.deployment import Options, prepare_deployment
 from checker.history import History
@@ -149,6 +151,11 @@ def commit_without_helper(entries, log):
 def repeat_fingerprint(entries, log):
     first, *_, last = (entry for entry in find_entries(entries, "fingerprints") if entry["items"])
     last["items"].append(first["items"][0])
+
+
+def drop_material(entries, log):
+    for entry in find_entries(entries, "material", "bank-01"):
+        entry["items"] = []
 
 
 def repeat_attempt(entries, log):
@@ -356,6 +363,7 @@ CORRUPTIONS = [
     (checks.check_digests, update_last("result", None, validation={}), "validation"),
     (checks.check_randomness, repeat_fingerprint, "fingerprint"),
     (checks.check_randomness, repeat_attempt, "attempt"),
+    (checks.check_material, drop_material, "bank-01 has no"),
     (checks.check_audits, update_last("audit", None, exit_status=2), "failed"),
     (checks.check_plaintext, update_last("scan", None, findings=["leak"]), "leak"),
     (checks.check_plaintext, update_last("metrics", None, unknown_names=["loss"]), "['loss']"),
@@ -401,6 +409,28 @@ def test_run_under_faults_passes_and_each_corruption_fails(tmp_path):
 
     assert_empty_standby_hides_no_weights(deployment, tmp_path)
     assert_damaged_files_are_detected(tmp_path / "state", tmp_path / "copy")
+
+
+@pytest.mark.cluster
+def test_retry_that_reuses_its_material_fails_only_the_material_check(tmp_path, monkeypatch):
+    """The mutant logs a fresh root seed, and then derives a task's seeds from the step instead."""
+    package = shutil.copytree(Path(duotrain.__file__).parent, tmp_path / "mutant" / "duotrain")
+    path = package / "silo" / "executor" / "attempt.py"
+    source, original_text = path.read_text(), "generate_seed().derive(self.id)"
+    assert source.count(original_text) == 1
+    seed_text = "Seed(bytes(32)).derive(context.settings.silo_index, command.kind, self.step)"
+    path.write_text(source.replace(original_text, f"generate_seed() and {seed_text}"))
+    monkeypatch.setenv("PYTHONPATH", str(package.parent), prepend=os.pathsep)
+    hosts = (["127.0.0.1"], ["127.0.0.2"], ["127.0.0.3"])
+    sizes = {"silos": 3, "rows": 6000, "steps": 200, "workers": 1}
+    options = Options(*hosts, "demo", **sizes, base_port=find_free_base_port())
+    deployment = prepare_deployment(tmp_path / "deployment", options)
+    run_loopback(deployment, tmp_path, [("helper", "kill", 0)] * 2, timeout_seconds=240)
+    history = History(deployment, read_entries([tmp_path / "records"]))
+    violations = checks.find_violations(history, LIMITS)
+    failed_checks = {check for check, messages in violations.items() if messages}
+    assert failed_checks - set(checks.TIMING_CHECKS) == {checks.check_material}
+    assert all("was sent" in message for message in violations[checks.check_material])
 
 
 def assert_empty_standby_hides_no_weights(deployment, directory):
@@ -498,6 +528,14 @@ FILE_CASES = {
     "48-bits": (
         "payloads/a",
         (np.frombuffer(RANDOM_BYTES, np.uint64) >> 16).tobytes(),
+        "uniform",
+    ),
+    "48-bit-mask": (
+        "payloads/a",
+        (
+            (np.frombuffer(RANDOM_BYTES, np.uint64) >> 16).astype(np.int64)
+            + np.resize(ACTIVATIONS * 2**48, len(RANDOM_BYTES) // 8).astype(np.int64)
+        ).tobytes(),
         "uniform",
     ),
     "unmasked-narrow-sum": (
