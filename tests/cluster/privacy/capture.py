@@ -15,7 +15,7 @@ from typing import Any
 import msgspec
 import numpy as np
 
-from cluster.privacy.hooks import LENGTH_BYTES, SETTINGS_VARIABLE, Event, Settings
+from cluster.privacy.hooks import LENGTH_BYTES, SETTINGS_VARIABLE, Event, Settings, get_party_name
 from duotrain.commit.record import SERVER_NAMES
 from duotrain.ring.types import Words
 from support.cluster_harness import Workspace
@@ -80,7 +80,7 @@ class Message:
     @property
     def has_foreign_words(self) -> bool:
         """Whether another party sent new words. The ledger only copies stored data."""
-        is_internal = self.sender == self.node.split("/")[0]
+        is_internal = self.sender == get_party_name(self.node)
         return bool(self.payload.size) and not is_internal and not self.is_ledger_message
 
 
@@ -126,14 +126,17 @@ class Capture:
         return groups
 
     def get_staged_payloads(self, server_name: str) -> list[Words]:
-        """Return the payloads that the server has computed for its disk."""
-        events = self.find_events("stage", server_name)
+        """Return the payloads that the server has computed for its disk, without their copies
+        at its other coordinator."""
+        events, first_nodes = self.find_events("stage", server_name), {}
+        events = [e for e in events if first_nodes.setdefault(e.fields[0], e.node) == e.node]
         return [np.frombuffer(event.fields[0], np.int64) for event in events]
 
     def read_files(self, server_name: str) -> list[tuple[str, bytes]]:
         """Return the path and content of the server's files, past ones and stderr included."""
-        directory = self.workspace.run_directory / server_name
-        files = [(str(path), path.read_bytes()) for path in directory.rglob("*") if path.is_file()]
+        directories = self.workspace.run_directory.glob(f"{server_name}*")  # With the standby's.
+        paths = (path for directory in directories for path in directory.rglob("*"))
+        files = [(str(path), path.read_bytes()) for path in paths if path.is_file()]
         return files + [tuple(event.fields) for event in self.find_events("file", server_name)]
 
 

@@ -4,10 +4,12 @@ Each process appends to its own file with one unbuffered write per event, before
 effect on another process.
 """
 
+import asyncio
 import contextlib
 import functools
 import itertools
 import os
+import re
 import sys
 import time
 from pathlib import Path
@@ -23,6 +25,7 @@ from duotrain.coordinator.orchestration.proposals import ProposalBuilder
 from duotrain.net.connection import Connection
 from duotrain.protocol import sharing
 from duotrain.ring.prg import Seed, Stream
+from duotrain.silo.attempt import SiloAttempt
 from duotrain.silo.executor import attempt as executor_attempt
 from duotrain.training import model
 from support.deployment_branches import list_branch_wrappers
@@ -31,10 +34,12 @@ from support.fault_injection.planted_bugs import assume_slow_links
 from support.key_use import get_caller_name, list_key_wrappers
 from support.mutation import apply_edits
 from support.seed_mutants import SEED_MUTANTS
+from support.top_up_pauses import pause_until_top_up
 
 SETTINGS_VARIABLE = "PRIVACY_SETTINGS"
 NODE_VARIABLE = "PRIVACY_NODE"
 PROGRESS_FILE_NAME = "progress"
+STEP_LIMIT_FILE_NAME = "step-limit"
 LENGTH_BYTES = 4
 EXCEPTION_MARKER = "protected-exception-text"
 _ZERO_SUFFIX = b"zeroed!!"
@@ -48,8 +53,12 @@ class Settings(msgspec.Struct):
     modifications: list[str]
 
 
+def get_party_name(node: str) -> str:
+    return re.split("[/.]", node)[0]
+
+
 class Event(msgspec.Struct, array_like=True):
-    """`node` is a state directory within the run directory, such as "helper/worker-0"."""
+    """`node` is a state directory within the run directory: "helper/worker-0" or "helper.1"."""
 
     time_ns: int
     node: str
@@ -59,14 +68,14 @@ class Event(msgspec.Struct, array_like=True):
 
     @property
     def party(self) -> str:
-        return self.node.split("/")[0]
+        return get_party_name(self.node)
 
 
 class Recorder:
     def __init__(self, settings: Settings, node: str, is_child: bool) -> None:
         self.directory = Path(settings.capture_directory)
         self.node = node
-        self.party = node.split("/")[0]
+        self.party = get_party_name(node)
         self._is_child = is_child
         self._file = (self.directory / f"{os.getpid()}-{time.time_ns()}.events").open("ab", 0)
 
@@ -285,7 +294,20 @@ def _raise_exceptions(recorder: Recorder) -> None:
         original(connection, handler and handle_message)
 
 
+def _limit_steps(recorder: Recorder) -> None:
+    """A silo computes no step above the size in bytes of the file STEP_LIMIT_FILE_NAME."""
+
+    @wrap_function(SiloAttempt, "run")
+    async def run_attempt(original, silo_attempt, orchestrator):
+        path = recorder.directory / STEP_LIMIT_FILE_NAME
+        while silo_attempt.attempt.step > path.stat().st_size:
+            await asyncio.sleep(0.01)
+        await original(silo_attempt, orchestrator)
+
+
 MODIFICATIONS = {
+    "limit_steps": _limit_steps,
+    "pause_until_top_up": lambda recorder: pause_until_top_up(recorder.directory / "top-up"),
     "zero_orchestrator_masks": lambda recorder: _zero_masks(recorder, 0),
     "zero_helper_masks": lambda recorder: _zero_masks(recorder, 1),
     "zero_all_streams": _zero_all_streams,

@@ -34,6 +34,10 @@ JOBS: dict[str, dict[str, Any]] = {
         "model": {"server": list_layers(5, 3, 1)},
         "training": {"optimizer": ADAM, "max_grad_norm": 0.1},
     },
+    "sparse_embedding": {
+        "data": {"categorical": {"merchant": {"buckets": 500, "embedding_dim": 2, "sparse": True}}},
+        "training": {"optimizer": ADAM, "max_grad_norm": 0.1},
+    },
     "no_silo_layers_adam": {
         "model": {"silo": []},
         "validation": None,  # A validation on shares is slow.
@@ -61,12 +65,16 @@ _DEFAULTS = {
 }
 
 
-def create_job_workspace(directory: Path, job_name: str, **overrides: Any) -> Workspace:
+def create_job(job_name: str, **overrides: Any) -> dict[str, Any]:
     job = {}
     for source in _DEFAULTS, JOBS[job_name], overrides:
         for key, value in source.items():
             job[key] = job.get(key, {}) | value if isinstance(value, dict) else value
-    job = {key: value for key, value in job.items() if value is not None}
+    return {key: value for key, value in job.items() if value is not None}
+
+
+def create_job_workspace(directory: Path, job_name: str, **overrides: Any) -> Workspace:
+    job = create_job(job_name, **overrides)
     table = create_table(sum(ROW_COUNTS))
     if job_name == "zero_input":
         table = pa.table({name: np.zeros(len(table), np.int64) for name in table.column_names})

@@ -45,14 +45,16 @@ class Plaintext:
     state and metrics, in whatever order the step computes them.
     """
 
-    def __init__(self, workspace: Workspace, step_count: int | None = None) -> None:
+    def __init__(
+        self, workspace: Workspace, step_count: int | None = None, uses_logged_plans: bool = False
+    ) -> None:
         self._arrays: dict[bytes, np.ndarray] = {}
         self._scalars: set[float] = set()
         self.result: dict[str, Any] | None = None
         self.error: RangeError | None = None
         with self._trace_arrays():
             try:
-                self.result = workspace.run_reference(step_count)
+                self.result = workspace.run_reference(step_count, uses_logged_plans)
             except RangeError as error:
                 self.error = error
         self.arrays = list(self._arrays.values())

@@ -1,6 +1,7 @@
 """The jobs and cluster sizes of these tests. Each runs under both straggler policies."""
 
 from cluster.tampering.runner import Deployment
+from support import top_up_pauses
 from support.cluster_harness import DIVIDED_LAYERS
 
 TRAINING = {"steps": 4, "checkpoint_interval": 3, "export_interval": 4, "min_contributing_silos": 2}
@@ -24,6 +25,24 @@ DIVIDED = Deployment(
 
 TWO_HOSTS = DIVIDED._replace(name="two-hosts", has_one_host_per_server=True)
 """The steps have direct reveals."""
+
+STANDBYS = SMALL._replace(name="standbys", has_standbys=True)
+
+CONTINUED = SMALL._replace(
+    name="continued", job={"data": DATA, "training": TRAINING | {"steps": 6}}, is_continued=True
+)
+
+SPARSE_COLUMNS = {"merchant": {"buckets": 500, "embedding_dim": 2, "sparse": True}}
+SPARSE_EMBEDDING = DIVIDED._replace(
+    name="sparse-embedding",
+    job=DIVIDED.job
+    | {
+        "data": DATA | {"categorical": SPARSE_COLUMNS},
+        "training": DIVIDED.job["training"] | {"optimizer": {"type": "adam", "lr": 0.01}},
+    },
+)
+
+TOP_UPS = Deployment("top-ups", {"training": top_up_pauses.TRAINING}, top_up_pauses.ROW_COUNTS)
 
 DEFERRING = Deployment(
     "deferring",

@@ -11,6 +11,7 @@ from pathlib import Path
 from typing import Any
 
 import msgspec
+import numpy as np
 
 from duotrain.cli.main import run_command
 from duotrain.commit.persistence.database import ChainDatabase
@@ -172,7 +173,15 @@ def install_recorders(record_event) -> None:
 
     @wrap_function(SiloFollower, "_apply_payload")
     def apply_payload(original, follower, record, released):
-        record_event("apply", index=record.index, digest=hashlib.sha256(released).hexdigest())
+        """A sketch has random words, so its decoded gradient stands for it."""
+        digest, model = hashlib.sha256(released), follower._model
+        if record.kind == "step" and model.has_sketches:
+            digest = hashlib.sha256(released[: model.silo.dense_size])
+            gradient = model.silo.decode_sparse_gradient(released, record.step)
+            order = gradient[0].argsort()
+            digest.update(np.concatenate([words[order] for words in gradient]))
+            digest.update(released[model.silo.term_size :])
+        record_event("apply", index=record.index, digest=digest.hexdigest())
         original(follower, record, released)
 
     @wrap_function(SiloFollower, "_verify_checkpoint")

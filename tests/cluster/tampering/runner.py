@@ -18,6 +18,7 @@ from duotrain.launcher.ports import reserve_addresses
 from duotrain.net.identities.identity import generate_identity
 from duotrain.runtime.options import CACHE_DIRECTORY_NAME
 from support.cluster_harness import assign_separate_hosts, create_workspace, wait_until
+from support.continuation_harness import create_next_workspace
 from support.fault_injection.control import Control, Event
 from support.fault_injection.runner import TIMEOUT_SECONDS
 
@@ -37,6 +38,9 @@ class Deployment(NamedTuple):
     worker_count: int = 1
     has_separate_hosts: bool = False
     has_one_host_per_server: bool = False
+    has_standbys: bool = False
+    is_continued: bool = False
+    """The run continues one that stopped after RESUMED_STEP."""
 
 
 class Outcome(NamedTuple):
@@ -83,6 +87,11 @@ class Runner:
             name: (generate_identity(name, directory / name).certificate,)
             for name in (*SERVER_NAMES, *self.silo_names)
         }
+        if deployment.is_continued:
+            output_directory = self._create_stopped_run(directory / "earlier") / self.silo_names[0]
+            self.workspace = create_next_workspace(
+                self.workspace, job, output_directory, step_offset=RESUMED_STEP
+            )
 
     def run_honestly(self, initial_state: str) -> Outcome:
         def run_cluster(directory: Path) -> Outcome:
@@ -93,7 +102,8 @@ class Runner:
 
     def list_server_nodes(self, server_name: str) -> list[str]:
         indexes = range(self.deployment.worker_count)
-        return [server_name, *(f"{server_name}/worker-{i}" for i in indexes)]
+        standby_names = [f"{server_name}@1"] * self.deployment.has_standbys
+        return [server_name, *standby_names, *(f"{server_name}/worker-{i}" for i in indexes)]
 
     def list_nodes(self) -> list[str]:
         server_nodes = map(self.list_server_nodes, reversed(SERVER_NAMES))
@@ -132,16 +142,18 @@ class Cluster:
         self.control = Control(directory)
         self._context = multiprocessing.get_context("forkserver")
         self._resources = contextlib.ExitStack()
-        address_count = 2 + 2 * runner.deployment.worker_count
+        address_count = 2 * (1 + runner.deployment.has_standbys + runner.deployment.worker_count)
         addresses = self._resources.enter_context(reserve_addresses(address_count))
         if runner.deployment.has_separate_hosts:
             addresses = assign_separate_hosts(addresses)
         if runner.deployment.has_one_host_per_server:
             addresses = [a._replace(host=f"127.0.0.{2 + i % 2}") for i, a in enumerate(addresses)]
-        servers = (
-            Server(name, addresses[i], tuple(addresses[i + 2 :: 2]), runner.certificates[name])
-            for i, name in enumerate(SERVER_NAMES)
-        )
+        servers = []
+        for index, name in enumerate(SERVER_NAMES):
+            address, *workers = addresses[index::2]
+            standby = workers.pop() if runner.deployment.has_standbys else None
+            certificates = runner.certificates[name]
+            servers.append(Server(name, address, tuple(workers), certificates, standby=standby))
         silos = tuple(Silo(name, runner.certificates[name]) for name in runner.silo_names)
         write_consortium(directory / "consortium.toml", Consortium(*servers, silos))
 
@@ -206,7 +218,11 @@ class Cluster:
         return self.stop_run(self.runner.list_nodes())
 
     def run_deviation(
-        self, server_name: str, deviation: Interceptor, is_proven=lambda _: False
+        self,
+        server_name: str,
+        deviation: Interceptor,
+        is_proven=lambda _: False,
+        honest_interceptors: Mapping[str, Interceptor] | None = None,
     ) -> Outcome:
         """Return when an honest node has failed or asks its operator, or all have finished.
 
@@ -226,7 +242,7 @@ class Cluster:
                     self.start_nodes([name])
             return outcome.needs_operator()
 
-        self.start_nodes(interceptors={server_name: deviation})
+        self.start_nodes(interceptors={server_name: deviation, **(honest_interceptors or {})})
         self.wait_until(has_ended, "end of the run")
         return self.stop_run(honest_names)
 

@@ -131,6 +131,10 @@ def test_decoder_refuses_a_field_out_of_bounds(message):
 @pytest.mark.parametrize("case", SAMPLED_CASES, ids=Case.get_id)
 def test_deviation_is_harmless_or_reported(get_runner, tmp_path, case):
     runner = get_runner(DIVIDED if case.is_data_case() else SMALL, case.policy)
+    assert_harmless_or_reported(runner, tmp_path, case)
+
+
+def assert_harmless_or_reported(runner, tmp_path, case):
     initial_state = case.get_initial_state()
     expected = runner.run_honestly("new" if initial_state == "new" else "empty helper")
     with runner.open_cluster(tmp_path, initial_state) as cluster:
