@@ -707,3 +707,10 @@ standbys (`--coordinators 2`), and knows of spare workers.
 
 The tenth to twelfth checks tested another [standby design](standby-coordinators.md#what-the-port-changed). The port changed the timeouts behind findings
 [28](membership.md) and [29](standby-coordinators.md), but these three checks have not been repeated on it.
+
+## The `material` check returns
+
+Only this one of the 11 checks was ported afterwards, with a tap in the silos alone. A mutant that logs fresh root seeds but derives a task's seeds from the step fails it, and no other
+safety check (`test_retry_that_reuses_its_material_fails_only_the_material_check`). The scenario `streaming-defer` passed it with 62,212 fingerprints over 26 faults.
+
+The scan of payloads has covered whole words again since sums have 64 bits. A planted 48-bit mask on 64-bit words now tests that.

@@ -115,3 +115,13 @@ the reference run it gave none in 3. The files of the failed run were not kept, 
 
 The several hosts, the seed mutants and the zeroed buffers [are in the product's tests](bugs/privacy-tests-miss-pad-reuse.md). `tests/support/deployment_branches.py` now lists six branches,
 and direct reveals are gone. The privacy tests also cover a verification run, but no standby, agent or sparse embedding.
+
+## Standbys, top-ups, sparse embeddings and continued runs
+
+`test_run_variants.py` in the privacy and the tampering tests added these, and found no bug. Two alarms were the tests' own:
+
+- A standby stages a copy of each payload, which counted as a repeated mask. A copy at the server's other coordinator is now left out.
+- A sketch has random words, so two honest runs release different sums. The tampering tests compare the decoded gradient.
+
+A pause of the smallest of 14 banks did not always cause a top-up, because its rows can change over half of the counts. The bank now computes the retry's plan, and pauses only if a top-up can follow.
+No test alters the messages of an election on real processes, and none has an agent.
