@@ -6,7 +6,6 @@
 
 | Symptom | Cause, and what a fix needs | Test |
 |---|---|---|
-| Banks can run different code for one module | The fingerprint's inputs end at 32. A hash of the captured graph would differ between PyTorch versions | `test_fingerprint_differs_for_code_that_differs_only_on_large_inputs` |
 | ONNX marks rows that `predict` scores | The graph has no arithmetic on text for exponents and offsets | `test_graph_scores_every_notation_that_predict_scores` |
 | `synth` writes other rows without AVX-512 | It uses NumPy's `exp`, `sinh` and `power`. Exact versions would change every published digest. The test imitates another kernel by one unit in the last place | `test_rows_do_not_depend_on_the_rounding_of_the_processor` |
 | A coordinator's resident size rises under faults | Its allocated bytes stay flat, and the allocator keeps freed pages. The test shows only that mechanism | `test_memory_of_a_burst_of_allocations_is_returned` |
