@@ -22,6 +22,7 @@ from duotrain.net.tls import TlsContext, TlsSession
 from duotrain.net.uplink.bulk_queue import BulkChannel
 from duotrain.net.uplink.link_meter import LinkMeter, PathMeter
 from duotrain.net.uplink.link_scheduler import LinkScheduler
+from duotrain.net.uplink.overload_detector import SendProgress
 from duotrain.ring.types import Words
 from duotrain.system.backlog import BacklogFullError
 
@@ -126,11 +127,16 @@ class Connection:
             return
         self.stream.measure_input(meter.count_download if meter else lambda _: None)
         if meter is not None:
+            sender = self.stream.sender
             path = PathMeter(
-                self.peer_role,
                 lambda: self.stream.write_from_thread([frames.TIME_REQUEST_FRAME]),
                 lambda: self.bytes_sent + self.bytes_received,
-                self.stream.sender.count_unsent_bytes,
+                SendProgress(
+                    self.peer_role,
+                    lambda: self.bytes_sent,
+                    sender.count_unsent_bytes,
+                    sender.count_acknowledged_bytes,
+                ),
             )
             self._meters = meter, path
             meter.add_path(path)

@@ -4,6 +4,7 @@ import heapq
 import itertools
 import math
 import statistics
+from collections import deque
 from random import Random
 from types import SimpleNamespace
 
@@ -17,6 +18,7 @@ from duotrain.net.uplink.link_scheduler import (
     MIN_FRAGMENT_BYTES,
     MIN_LEAD_SECONDS,
 )
+from duotrain.net.uplink.overload_detector import SendProgress
 
 TICK_SECONDS = 0.001
 START_TIME = 1000.0
@@ -53,6 +55,7 @@ class ModelledLink:
         self._round_trip_seconds, self._is_paced = round_trip_seconds, is_paced
         self._free_time = self._departure_time = self._downlink_free_time = 0.0
         self._events, self._numbers, self._unsent_bytes = [], itertools.count(), 0
+        self._acknowledgements, self._acknowledged_bytes = deque(), 0
         monkeypatch.setattr(link_meter, "time", SimpleNamespace(monotonic=lambda: self.now))
         monkeypatch.setattr(link_meter, "asyncio", SimpleNamespace(get_running_loop=lambda: self))
         self._meter = LinkMeter(self.link)
@@ -128,9 +131,18 @@ class ModelledLink:
             link.count_sent_bytes(byte_count)
             self.unsent_tcp_bytes += byte_count
         if self.unsent_tcp_bytes and self.now >= self.tcp_resume_time:
-            self._departure_time = self._enter_queue(self.unsent_tcp_bytes)
+            for offset in range(0, self.unsent_tcp_bytes, PACKET_BYTES):
+                byte_count = min(PACKET_BYTES, self.unsent_tcp_bytes - offset)
+                self._departure_time = self._enter_queue(byte_count)
+                due_time = self._departure_time + self._round_trip_seconds
+                self._acknowledgements.append((due_time, byte_count))
             self.queue_samples.append(self._free_time - self.now)
             self.unsent_tcp_bytes = 0
+
+    def _count_acknowledged_bytes(self):
+        while self._acknowledgements and self._acknowledgements[0][0] <= self.now:
+            self._acknowledged_bytes += self._acknowledgements.popleft()[1]
+        return self._acknowledged_bytes
 
     def _enter_queue(self, byte_count):
         self._free_time = max(self.now, self._free_time) + byte_count / self.bytes_per_second
@@ -154,7 +166,13 @@ class ModelledLink:
             times = *peer_times, due_time + seconds
             self.call_later(seconds, lambda: self._meter.handle_reply(path, *times))
 
-        path = PathMeter(role, send_request, lambda: 0, lambda: peer_index * self.unsent_tcp_bytes)
+        output = SendProgress(  # Each connection carries half of the bytes.
+            role,
+            lambda: self.link.get_byte_counts()[0] / 2,
+            lambda: self.unsent_tcp_bytes / 2,
+            lambda: self._count_acknowledged_bytes() / 2,
+        )
+        path = PathMeter(send_request, lambda: 0, output)
         self._meter.add_path(path)
 
 
@@ -217,7 +235,6 @@ def test_download_estimate_is_not_far_below_the_downlink(monkeypatch, factor, ma
     assert 0.8 < statistics.median(ratios) <= max_error, ratios
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the upload's rate is its minimum")
 @pytest.mark.parametrize("upload_rate", [SLOW_RATE, FAST_RATE])
 def test_downlink_that_is_slower_than_the_uplink_is_detected(monkeypatch, upload_rate):
     model, download_rate = ModelledLink(monkeypatch, upload_rate), 1.25e6
@@ -226,7 +243,6 @@ def test_downlink_that_is_slower_than_the_uplink_is_detected(monkeypatch, upload
     assert model.link.rates.download < 2 * download_rate
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the estimate falls after 3 steps")
 def test_upload_is_paced_one_step_after_a_fast_link_falls_to_10_mbit(monkeypatch):
     """The model has no TCP, so it shows the queue, but not the losses or a disconnection."""
     model = ModelledLink(monkeypatch, FAST_RATE)
@@ -236,6 +252,35 @@ def test_upload_is_paced_one_step_after_a_fast_link_falls_to_10_mbit(monkeypatch
     model.queue_samples.clear()
     model.run_steps(1)
     assert max(model.queue_samples) < 0.1
+
+
+@pytest.mark.parametrize("upload_rate", [SLOW_RATE, FAST_RATE])
+def test_slow_downlink_limits_no_upload_and_no_later_download(monkeypatch, upload_rate):
+    model = ModelledLink(monkeypatch, upload_rate)
+    model.download_factor = 1.25e6 / upload_rate
+    model.run_steps(20)
+    assert model.link.get_pacing_rate() > 0.8 * upload_rate
+    model.download_factor = 1
+    model.run_steps(30)
+    assert model.link.rates.download > 0.8 * upload_rate
+
+
+@pytest.mark.parametrize(("rate", "round_trip_seconds"), [(SLOW_RATE, 0.08), (FAST_RATE, 0.02)])
+def test_long_stalls_do_not_count_as_a_fall(monkeypatch, rate, round_trip_seconds):
+    model = ModelledLink(monkeypatch, rate, round_trip_seconds)
+    model.run_steps(10)
+    model.add_noise(0.1, 0.2, 0.002)
+    for _ in range(60):
+        model.run_steps(1)
+        assert min(*model.link.rates, model.link.get_pacing_rate()) > 0.7 * min(rate, 60e6)
+
+
+def test_estimate_rises_again_after_a_fall_to_10_mbit(monkeypatch):
+    model = ModelledLink(monkeypatch, FAST_RATE)
+    for rate, step_count in (FAST_RATE, 20), (1.25e6, 3), (FAST_RATE, 40):
+        model.bytes_per_second = rate
+        model.run_steps(step_count)
+    assert model.link.get_pacing_rate() == model.link.rates.download == math.inf
 
 
 def test_estimate_follows_a_rate_that_falls_and_rises(monkeypatch):

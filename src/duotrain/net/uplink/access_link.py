@@ -12,9 +12,9 @@ MAX_WAITER_AGE_SECONDS = 0.02
 """A process that has not polled for this long does not delay the others."""
 
 _PACING_RATE, _HAS_UPLOAD_LIMIT, _HEADER_SIZE = range(3)
-_SLOT_SIZE = 7
+_SLOT_SIZE = 8
 _FREE_TIME, _PRIORITY, _QUEUE_TIME, _POLL_TIME = range(4)
-_SENT_BYTES, _RECEIVED_BYTES, _CONGESTION_TIME = range(4, _SLOT_SIZE)
+_SENT_BYTES, _RECEIVED_BYTES, _ACKNOWLEDGED_BYTES, _CONGESTION_TIME = range(4, _SLOT_SIZE)
 
 
 class LinkRates(NamedTuple):
@@ -78,6 +78,10 @@ class AccessLink:
         """Account for a fragment that occupies the uplink for `seconds`."""
         self._slot[_FREE_TIME] = max(now, self.get_free_time()) + seconds
 
+    def pause_uploads(self, end_time: float) -> None:
+        """Have all processes hold their paced messages until about `end_time`."""
+        self._slot[_FREE_TIME] = max(self._slot[_FREE_TIME], end_time)
+
     def request_turn(self, now: float, priority: int, queue_time: float) -> bool:
         """Publish this process's first message. Return whether no other process's precedes it."""
         slot, key = self._slot, (priority, queue_time)
@@ -106,6 +110,14 @@ class AccessLink:
     def count_received_bytes(self, byte_count: int) -> None:
         """Count data that has left a socket."""
         self._slot[_RECEIVED_BYTES] += byte_count
+
+    def count_acknowledged_bytes(self, byte_count: int) -> None:
+        """Count sent data that the peer's TCP has acknowledged."""
+        self._slot[_ACKNOWLEDGED_BYTES] += byte_count
+
+    def get_acknowledged_bytes(self) -> float:
+        """Return the total of `count_acknowledged_bytes` over all processes."""
+        return sum(self._columns[_ACKNOWLEDGED_BYTES])
 
     def get_byte_counts(self) -> tuple[float, float]:
         """Return the bytes that all processes have sent and received."""

@@ -3,7 +3,8 @@
 A round sends a timestamp request to both servers at once, on connections that carry little else.
 The smaller of the two delays is that of the queue that all of the silo's connections share. The
 kernel stamps each arrival, so a busy event loop adds nothing. Clocks need not agree, because only
-the excess over a connection's recent minimum counts.
+the excess over a connection's recent minimum counts. If the link's rate falls steeply, the rounds
+are lost too, and `overload_detector.py` supplies the rates.
 """
 
 import asyncio
@@ -14,6 +15,15 @@ from collections.abc import Callable
 from typing import NamedTuple
 
 from duotrain.net.uplink.access_link import AccessLink, LinkRates
+from duotrain.net.uplink.overload_detector import (
+    MAX_DOWNLOAD_RATIO,
+    MIN_PROGRESS_BYTES,
+    OVERDUE_SECONDS,
+    POLL_SECONDS,
+    DownloadOverloadDetector,
+    SendProgress,
+    UploadOverloadDetector,
+)
 from duotrain.net.uplink.rate_estimator import MIN_QUEUE_SECONDS, Observation, RateEstimator
 
 MIN_INTERVAL_SECONDS, MAX_INTERVAL_SECONDS = 0.008, 0.02
@@ -24,22 +34,28 @@ START_BYTES = 2**16
 MAX_PENDING_ROUND_COUNT = 256
 MINIMUM_WINDOW_SECONDS = 2.0
 """A queue that lasts twice as long is other traffic's, and counts as part of the path."""
+MAX_MINIMUM_AGE_WINDOWS = 5
+"""The clocks may have drifted since an older minimum."""
 SAMPLING_SECONDS, SUSPENSION_SECONDS = 0.4, 2.0
 """On a link without a queue, rounds run for the first time and then stop for the second."""
 MAX_IDLE_SECONDS = 0.08
 """Rounds continue this long after the last data, to show when the queues are empty."""
 MIN_BUSY_BYTES = 2**12
+MIN_POLLED_READ_BYTES = 2**10
 
 INITIAL_BYTES_PER_SECOND = 6.25e6
 """Low, because an estimate doubles within a round trip, but takes seconds to fall."""
 UPLOAD_QUANTILE = 0.8
 DOWNLOAD_QUANTILE = 0.5
-"""The download's estimate is at least the upload's, so only its upward errors matter."""
+"""The download's estimate has a lower bound, so only its upward errors matter."""
+MAX_RECOVERY_RATIO = 6
+"""A downlink has recovered from an overload once its estimate is this many times that rate."""
 
 
 class _Round(NamedTuple):
     time: float
-    sent_bytes: float
+    sent_bytes: float | None
+    """None if the round serves only the `DownloadOverloadDetector`."""
     queue_delays: list[tuple[float, float]]
 
 
@@ -48,26 +64,30 @@ class PathMeter:
 
     def __init__(
         self,
-        peer_role: str,
         send_request: Callable[[], None],
         get_byte_count: Callable[[], int],
-        count_unsent_bytes: Callable[[], int],
+        output: SendProgress,
     ) -> None:
-        self.peer_role = peer_role
         self.send_request = send_request
         self.get_byte_count = get_byte_count
-        self.count_unsent_bytes = count_unsent_bytes
+        self.output = output
         self.pending_rounds: deque[_Round] = deque()
         self.round_trip_seconds = 0.0
         self._window_index = 0
         self._minima = self._previous_minima = (math.inf, math.inf)
 
-    def subtract_minima(self, delays: tuple[float, float]) -> tuple[float, float]:
+    def is_silent(self, overdue_time: float) -> bool:
+        """Return whether a request from before `overdue_time` has no reply."""
+        return bool(self.pending_rounds) and self.pending_rounds[0].time < overdue_time
+
+    def subtract_minima(self, delays: tuple[float, float], may_rise: bool) -> tuple[float, float]:
         """Return the queueing delays, up and down. `delays` include the clocks' difference."""
-        if (index := int(time.monotonic() / MINIMUM_WINDOW_SECONDS)) != self._window_index:
-            is_adjacent = index == self._window_index + 1
-            self._previous_minima = self._minima if is_adjacent else delays
-            self._window_index, self._minima = index, delays
+        index = int(time.monotonic() / MINIMUM_WINDOW_SECONDS)
+        if may_rise and index != self._window_index:
+            is_recent = index - self._window_index <= MAX_MINIMUM_AGE_WINDOWS
+            self._previous_minima = self._minima if is_recent else delays
+            self._minima = delays
+        self._window_index = index
         self._minima = min(self._minima[0], delays[0]), min(self._minima[1], delays[1])
         upload, download = map(min, self._minima, self._previous_minima)
         self.round_trip_seconds = max(0.0, upload + download)
@@ -84,12 +104,18 @@ class LinkMeter:
         self._selection_time = -math.inf
         self._upload = RateEstimator(INITIAL_BYTES_PER_SECOND, UPLOAD_QUANTILE)
         self._download = RateEstimator(0.0, DOWNLOAD_QUANTILE)
+        self._overloaded_download_rate = math.inf
         self._publish_rates()
         self._timer: asyncio.TimerHandle | None = None
         self._unmeasured_bytes = 0
         self._sent_bytes = self._total_bytes = self._round_time = self._busy_time = 0.0
         self._completed_round_time = self._resume_time = -math.inf
         self._sampled_seconds = 0.0
+        self._upload_detector = UploadOverloadDetector()
+        self._download_detector = DownloadOverloadDetector()
+        self._is_poll_scheduled = self._has_losses = False
+        self._polled_byte_counts = 0.0, 0.0
+        self._upload_time = self._overload_time = -math.inf
 
     def add_path(self, path: PathMeter) -> None:
         """Offer a connection to a server for the rounds."""
@@ -98,14 +124,16 @@ class LinkMeter:
     def remove_path(self, path: PathMeter) -> None:
         """Undo `add_path`."""
         del self._paths[path]
+        path.pending_rounds.clear()
         if path in self._targets:
             self._selection_time = -math.inf
 
     def prepare_upload(self, byte_count: int) -> None:
         """Call before queueing a bulk message. A round then marks the start of its span."""
+        self._schedule_poll()
         if self._link.process_index:
             return
-        now = self._busy_time = time.monotonic()
+        now = self._busy_time = self._upload_time = time.monotonic()
         if self._timer is None:
             self._unmeasured_bytes += byte_count
             if self._unmeasured_bytes >= START_BYTES and now >= self._resume_time:
@@ -118,6 +146,8 @@ class LinkMeter:
     def count_download(self, byte_count: int) -> None:
         """Call after reading from a path's socket."""
         self._link.count_received_bytes(byte_count)
+        if byte_count >= MIN_POLLED_READ_BYTES:
+            self._schedule_poll()
 
     def handle_reply(
         self, path: PathMeter, peer_arrival_time: float, peer_send_time: float, arrival_time: float
@@ -126,12 +156,79 @@ class LinkMeter:
         if not path.pending_rounds:
             return
         item = path.pending_rounds.popleft()
+        if item.time < self._overload_time:
+            return
         delays = peer_arrival_time - item.time, arrival_time - peer_send_time
-        item.queue_delays.append(path.subtract_minima(delays))
+        # After an overload, every request of a window may have waited for a retransmission.
+        may_rise = item.time - self._overload_time > 2 * MINIMUM_WINDOW_SECONDS
+        item.queue_delays.append(path.subtract_minima(delays, may_rise))
         if len(item.queue_delays) == 2 and item.time > self._completed_round_time:
             self._completed_round_time = item.time
             self._link.round_trip_seconds = path.round_trip_seconds
             self._complete_round(item)
+
+    def _schedule_poll(self) -> None:
+        if not self._is_poll_scheduled:
+            self._is_poll_scheduled = True
+            asyncio.get_running_loop().call_later(POLL_SECONDS, self._poll_paths)
+
+    def _poll_paths(self) -> None:
+        now, link, self._is_poll_scheduled = time.monotonic(), self._link, False
+        overdue_time = now - link.round_trip_seconds - OVERDUE_SECONDS
+        outputs = [path.output for path in self._paths]
+        link.count_acknowledged_bytes(sum(item.poll_socket(now, overdue_time) for item in outputs))
+        self._has_losses = any(item.overdue_bytes >= MIN_PROGRESS_BYTES for item in outputs)
+        previous, counts = self._polled_byte_counts, link.get_byte_counts()
+        self._polled_byte_counts = counts
+        if not link.process_index:
+            self._detect_upload_overload(now, outputs)
+            self._detect_download_overload(now, overdue_time, counts[1] - previous[1])
+        byte_count = sum(counts) - sum(previous) + sum(item.backlog_bytes for item in outputs)
+        is_busy = byte_count >= MIN_PROGRESS_BYTES or now < link.get_free_time() + POLL_SECONDS
+        if is_busy or self._download_detector.has_backlog:
+            self._schedule_poll()
+
+    def _detect_upload_overload(self, now: float, outputs: list[SendProgress]) -> None:
+        detector, estimate = self._upload_detector, self._upload.bytes_per_second
+        was_overloaded = detector.is_overloaded
+        rate = detector.measure_rate(now, outputs, self._link.get_acknowledged_bytes(), estimate)
+        if rate is not None:
+            if not was_overloaded:  # A link usually falls in both directions.
+                self._download.replace_estimate(min(rate, self._download.bytes_per_second), now)
+            self._replace_upload_estimate(rate, now)
+        if detector.is_overloaded:  # The backlog fills the link.
+            self._overload_time = now
+            self._link.pause_uploads(now + 2 * POLL_SECONDS)
+        elif was_overloaded and self._timer is None:
+            self._run_round()
+
+    def _detect_download_overload(self, now: float, overdue_time: float, byte_count: float) -> None:
+        """`byte_count` is what was received since the previous poll."""
+        detector, download = self._download_detector, self._download
+        if self._upload_detector.is_overloaded:  # That delays the requests.
+            detector.record_delay(now, 0.0)
+            return
+        has_overdue_replies = sum(path.is_silent(overdue_time) for path in self._targets) == 2
+        has_overdue_replies &= not self._has_losses  # The requests may be lost.
+        total_bytes = self._link.get_byte_counts()[1]
+        rate = detector.measure_rate(
+            now, has_overdue_replies, total_bytes, download.bytes_per_second
+        )
+        if rate is not None:
+            download.replace_estimate(rate, now)
+            self._overloaded_download_rate, self._resume_time = rate, -math.inf
+            # If the uplink fell too, the next burst would enter the kernel and lose its order.
+            if rate < MAX_DOWNLOAD_RATIO * self._upload.bytes_per_second:
+                self._replace_upload_estimate(rate, now)
+            self._publish_rates()
+        is_suspect = detector.has_backlog or now - self._upload_time > POLL_SECONDS
+        if is_suspect and byte_count >= MIN_PROGRESS_BYTES and self._timer is None:
+            self._send_requests(now, None)
+
+    def _replace_upload_estimate(self, rate: float, now: float) -> None:
+        self._upload.replace_estimate(rate, now)
+        self._overload_time, self._resume_time = now, -math.inf
+        self._publish_rates()
 
     def _has_idled_since_round(self, now: float) -> bool:
         busy_time = max(self._link.get_free_time(), self._round_time + MIN_QUEUE_SECONDS)
@@ -141,57 +238,75 @@ class LinkMeter:
         """A request overtakes what TCP holds, as in slow start, which would show a faster link."""
         sent_bytes = self._link.get_byte_counts()[0]
         if sent_bytes > self._sent_bytes:
-            sent_bytes -= sum(path.count_unsent_bytes() for path in self._paths)
+            sent_bytes -= sum(path.output.count_unsent_bytes() for path in self._paths)
         return max(sent_bytes, self._sent_bytes)
 
-    def _run_round(self) -> None:
-        now, self._timer = time.monotonic(), None
+    def _send_requests(self, now: float, sent_bytes: float | None) -> None:
         if now - self._selection_time > MINIMUM_WINDOW_SECONDS:
             self._select_targets(now)
-        item = _Round(now, self._count_transmitted_bytes(), [])
+        item = _Round(now, sent_bytes, [])
         for path in self._targets:
             if len(path.pending_rounds) < MAX_PENDING_ROUND_COUNT:
                 path.pending_rounds.append(item)
                 path.send_request()
+
+    def _run_round(self) -> None:
+        now, self._timer = time.monotonic(), None
+        if self._upload_detector.is_overloaded:
+            return
+        self._sent_bytes, self._round_time = self._count_transmitted_bytes(), now
+        self._send_requests(now, self._sent_bytes)
         total_bytes = sum(self._link.get_byte_counts())
         if total_bytes >= self._total_bytes + MIN_BUSY_BYTES:
             self._busy_time = now
         self._total_bytes = total_bytes
-        self._sent_bytes, self._round_time = item.sent_bytes, now
         seconds = INTERVAL_BYTES / self._upload.bytes_per_second
         seconds = min(max(seconds, MIN_INTERVAL_SECONDS), MAX_INTERVAL_SECONDS)
         self._sampled_seconds += seconds
         if self._sampled_seconds >= SAMPLING_SECONDS:
             self._sampled_seconds = 0.0
-            if not self._upload.has_queue:
+            if not self._upload.has_queue and self._overloaded_download_rate == math.inf:
                 self._resume_time = now + SUSPENSION_SECONDS
-        if self._resume_time <= now < self._busy_time + MAX_IDLE_SECONDS:
+        busy_time = max(self._busy_time, self._overload_time + 2 * POLL_SECONDS)
+        if self._resume_time <= now < busy_time + MAX_IDLE_SECONDS:
             self._timer = asyncio.get_running_loop().call_later(seconds, self._run_round)
 
     def _select_targets(self, now: float) -> None:
         """For each role, choose the connection with the least traffic among those that answer."""
 
         def rank_path(path: PathMeter) -> tuple[bool, float]:
-            rounds = path.pending_rounds
-            is_silent = bool(rounds) and now - rounds[0].time > MINIMUM_WINDOW_SECONDS / 2
+            is_silent = path.is_silent(now - MINIMUM_WINDOW_SECONDS / 2)
             return is_silent, path.get_byte_count() / (1 + 3 * (path in self._targets))
 
         paths = sorted(self._paths, key=rank_path, reverse=True)
-        self._targets = list({path.peer_role: path for path in paths}.values())
+        self._targets = list({path.output.peer_role: path for path in paths}.values())
         self._selection_time = now
 
     def _complete_round(self, item: _Round) -> None:
         upload_seconds, download_seconds = map(min, *item.queue_delays)
-        self._upload.add_observation(Observation(item.time, upload_seconds, item.sent_bytes))
+        self._download_detector.record_delay(time.monotonic(), download_seconds)
+        if item.sent_bytes is None:
+            return
+        observation = Observation(item.time, upload_seconds, item.sent_bytes, self._has_losses)
+        self._upload.add_observation(observation)
         entry_time = time.monotonic() - download_seconds
         received_bytes = self._link.get_byte_counts()[1]
         self._download.add_observation(Observation(entry_time, download_seconds, received_bytes))
         self._publish_rates()
 
     def _publish_rates(self) -> None:
-        """An access link is seldom slower down than up, and a downlink's samples are noisier."""
+        """An access link is seldom slower down than up, and a downlink's samples are noisier.
+
+        So the upload's estimate bounds the download's, unless an overload has shown far less.
+        """
         upload, download = self._upload, self._download
         upload_rate = upload.bytes_per_second if upload.has_measurement else math.inf
-        download.bytes_per_second = max(download.bytes_per_second, upload.bytes_per_second)
+        if download.bytes_per_second > MAX_RECOVERY_RATIO * self._overloaded_download_rate:
+            self._overloaded_download_rate = math.inf
+        is_asymmetric = (
+            self._overloaded_download_rate < MAX_DOWNLOAD_RATIO * upload.bytes_per_second
+        )
+        min_rate = self._overloaded_download_rate if is_asymmetric else upload.bytes_per_second
+        download.bytes_per_second = max(download.bytes_per_second, min_rate)
         rates = LinkRates(upload_rate, download.bytes_per_second)
         self._link.set_measured_rates(rates, upload.get_pacing_rate())

@@ -42,6 +42,8 @@ class Observation(NamedTuple):
     request_time: float
     queue_seconds: float
     byte_count: float
+    has_losses: bool = False
+    """Dropped bytes met no queue, so a sample that ends here may be too high."""
 
 
 class _Sample(NamedTuple):
@@ -69,6 +71,14 @@ class RateEstimator:
     def get_pacing_rate(self) -> float:
         """Return the bytes per second to send."""
         return self.bytes_per_second * (DRAIN_GAIN if self._is_draining() else PACING_GAIN)
+
+    def replace_estimate(self, bytes_per_second: float, now: float) -> None:
+        """Discard all observations, because `bytes_per_second` was measured in another way."""
+        self.bytes_per_second = rate = max(MIN_BYTES_PER_SECOND, bytes_per_second)
+        self.has_queue = self.has_measurement = True
+        self._samples = deque([_Sample(rate, rate * MAX_SPAN_SECONDS, now)])
+        self._previous = self._span_start = None
+        self._is_overloaded, self._long_delay_count = False, 0
 
     def add_observation(self, current: Observation) -> None:
         """Call in order of `request_time`."""
@@ -105,6 +115,8 @@ class RateEstimator:
         rate = byte_count / max(1e-3, _compute_duration(start, end))
         # Traffic below the estimate meets no queue on such a link either, so it shows nothing.
         if not byte_count or (not has_queue and rate <= self.bytes_per_second < math.inf):
+            return
+        if end.has_losses and rate > self.bytes_per_second:
             return
         self.has_measurement |= has_queue
         rate = rate if has_queue else 2 * self.bytes_per_second
