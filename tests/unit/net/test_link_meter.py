@@ -275,6 +275,18 @@ def test_long_stalls_do_not_count_as_a_fall(monkeypatch, rate, round_trip_second
         assert min(*model.link.rates, model.link.get_pacing_rate()) > 0.7 * min(rate, 60e6)
 
 
+def test_new_messages_wait_until_the_backlog_of_a_fall_has_left(monkeypatch):
+    model = ModelledLink(monkeypatch, FAST_RATE)
+    model.run_steps(20)
+    model.bytes_per_second = 1.25e6
+    model._queue_upload(2_500_000)
+    model._run_until(model.now + 0.5)
+    assert model.link.rates.upload == pytest.approx(1.25e6, rel=0.1)
+    model.queue_samples.clear()
+    assert model.run_endless_upload(4) > 0.9 * 2.5 * 1.25e6
+    assert max(model.queue_samples) < 0.2
+
+
 def test_estimate_rises_again_after_a_fall_to_10_mbit(monkeypatch):
     model = ModelledLink(monkeypatch, FAST_RATE)
     for rate, step_count in (FAST_RATE, 20), (1.25e6, 3), (FAST_RATE, 40):
