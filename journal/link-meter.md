@@ -95,7 +95,7 @@ Only lost workers, and a bank under `defer` whose link fell to a fifth, caused a
 | The same with an MTU of 60,000, where the queue holds one packet | Too high for 9 to 23 steps. 18 to 24 steps per minute, against 24 and 26 |
 
 **A downlink that is slower than its uplink is not detected**, because its estimate is at least the upload's. With 10 down and 1,000 up it stayed infinite, so nothing
-spaced the sum's parts. That job ran at 46 steps per minute without an abort. `test_downlink_that_is_slower_than_the_uplink_is_detected` is expected to fail.
+spaced the sum's parts. That job ran at 46 steps per minute without an abort. `test_downlink_that_is_slower_than_the_uplink_is_detected` was expected to fail, until [a later change](link-fall.md).
 
 The [spacing of a sum's parts](continental-trace.md) passed runs with a killed and a stopped worker, `defer`, changing rates and an asymmetric link. By reading, a delayed part
 outlives its attempt by at most 5 s, and a silo handles it like one that was queued. All silos share its array, so false rates make a worker hold at most 5 s of sums more.

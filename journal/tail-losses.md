@@ -57,4 +57,4 @@ No fault was found. The emulated runs had 0.5 to 2% loss on two banks' links, on
 
 After that fall, the longest gap was 8 to 17 s in both versions, and 1 of 3 old and 2 of 3 new runs had an abort. The one that was examined was the slow bank's disconnection. Its cause was not traced.
 On the modelled link of `test_link_meter.py`, the estimate stays infinite for two steps after such a fall, and three steps queue 0.96 s of data each, against 0.03 s afterwards.
-That is the expected failure in the known issues. The model has no TCP, so it does not show that this queue causes the disconnection.
+The model has no TCP, so it does not show that this queue causes the disconnection. [A later entry](link-fall.md) has the cause.
