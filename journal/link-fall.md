@@ -15,13 +15,13 @@ The large job has `--silos 14 --batch-size 4096 --workers 8 --machines 4`, and t
 | On a fast link, the meter's rounds stop for 2 of 2.4 s | The first round came 2.0 s after the fall |
 | The full queue drops the timestamps, and TCP holds the later ones behind them | Replies were 0.5 to 2.3 s old. The estimate was still infinite after 14 s |
 | Those delays became the connection's minimum | Rounds that had waited 2 s showed a queue of 0 ms |
-| Dropped bytes meet no queue, which doubles the estimate | From 8.5 to 68 Mbit/s within 10 ms |
+| Dropped bytes meet no queue, which doubles the estimate | In a prototype, it rose from 8.5 to 68 Mbit/s within 10 ms while packets were dropped |
 | A fall often hits a sum first. The uplink idles for 1.5 s, and then gets 2.6 MB at once | The first gap of a prototype that watched only the uplink was 7.1 s |
 | Dealers are chosen two steps ahead, and the smallest bank has the largest task | Two steps carry 2.9 MB in place of 2.0 in the large job, and 3.9 in the small one |
 
 **The aborts.** While some connections keep the queue full, it drops another connection's retransmission each time. In the traced abort, one segment of 221 bytes was dropped 7 times in 5.1 s. The next
-60 KB had arrived, but the worker could not read them, and closed the connection when the heartbeat timeout of 6 s expired. The other aborts had the reason `late`, and were not traced.
-The timeout is unchanged. The overload now ends first.
+60 KB had arrived, but the worker could not read them, and closed the connection when the heartbeat timeout of 6 s expired. That was 29 s after the fall, just after the last step, and the other aborts were
+outside the timed steps too. They had the reason `late`, and were not traced. The timeout is unchanged. No run with the detectors had an abort.
 
 ## Design
 
@@ -57,10 +57,15 @@ Steady rates, in steps per minute, with 0c1e8b0 first. "Together" means that bot
 | Links | Method | Pairs |
 |---|---|---|
 | `regional`, small job | In turn | 568 and 466; 465 and 505; 602 and 501 |
+| The same, later | In turn | 259 and 371; 401 and 457; 523 and 612 |
 | The same | Together | 224 and 223; 181 and 184; 213 and 210; 466 and 467 |
 | `continental`, 6 banks | In turn | 110 and 84; 111 and 108; 121 and 103 |
-| The same | Together | 128 and 115; 127 and 113; 129 and 116 |
+| The same | Together | 128 and 115; 127 and 113; 129 and 116; 87 and 81; 81 and 70 |
 | That, with two slow banks stalled for 10% of the time, by 200 ms on average | In turn | 94 and 80; 80 and 83; 97 and 95 |
+| The same | Together | 88 and 88; 90 and 87; 87 and 76 |
+
+**The loss on `continental` precedes these changes.** At the same time as the new tree's 106, 81 and 70, the parent commit made 107, 80 and 75. The [narrow sums were removed](bugs/overflow-reveals-fraud-row.md), so a part has 148 KB
+in place of 111. That also favours 0c1e8b0 after a fall. In the last row's runs, no stall counted as a fall, and the stalled banks' median estimate was 49.6 Mbit/s in both trees. Their lowest was 34 to 41, against 39 to 47.
 
 The polls cost 0.5% to 1.7% of the processor time on `regional`, in four runs beside the parent commit.
 
@@ -94,13 +99,13 @@ All with an MTU of 60,000 and a queue of 50 ms.
 | Overdue replies alone as the downlink's evidence | 14 Mbit/s on a link of 50, in TCP's slow start. A busy coordinator would do the same |
 | The downlink's rate after 4 polls | With 70% stalls, 5 of 24 modelled runs at 50 Mbit/s had a false fall. With 6 polls, none had |
 | The extra rounds as samples for the estimator | One modelled downlink's median estimate fell from 0.90 to 0.79 of its rate |
-| `SO_MAX_PACING_RATE` on each backlogged socket, at 1.5 times its share | A median of 3.9 s in 14 runs of the large job (3.1 to 5.4), against 4.5 in 11 (3.2 to 5.4), at lower loads. Unresolved, so not kept |
+| `SO_MAX_PACING_RATE` on each backlogged socket, at 1.5 times its share | A median of 4.0 s in 14 runs of the large job (3.1 to 5.4), against 4.5 in 11 (3.2 to 5.4), at lower loads. Unresolved, so not kept |
 | `MSG_EOR`, so that fragments do not merge into one packet | 4.2, 4.6 and 8.5 s, against 5.1, 3.8 and 4.8 |
 | `TCP_THIN_LINEAR_TIMEOUTS` | 3.7, 5.6 and 6.7 s, against 4.9, 4.9 and 5.0. Together with `MSG_EOR`: 4.5, 3.9 and 3.6 |
 
 **Wrong guess: a quicker estimate is enough.** The first prototype had the rate within 0.5 s of the first burst, and gained nothing. The burst was already in the kernel, and the dealer's tasks were already assigned.
 
-After an outage of 0.5 s on a link of 50 Mbit/s, TCP's slow start looked like a fall in 1 of 12 traced outages. The estimate was right again after 1 s, and that gap was no longer than the others.
+After an outage of 0.5 s on a link of 50 Mbit/s, TCP's slow start looked like a fall in 1 of 14 traced outages. The estimate was right again after 1 s, and that gap was no longer than the others.
 
 ## Next steps
 
