@@ -12,11 +12,11 @@
 accepts the record that an earlier release stored. An operator limit ends a loop that large inputs would make endless.
 
 Large inputs amplify rounding, so the new projections have 8 fraction bits and omit the weight gradient. Nine modules, among them attention, a GRU, cross layers and
-periodic embeddings, kept their fingerprints under PyTorch's and MKL's default, AVX2 and SSE kernels on one processor.
+periodic embeddings, kept their fingerprints under PyTorch's and MKL's default, AVX2 and SSE kernels on one processor. [Others did not](fingerprint-depends-on-processor.md).
 
 **What remains.** No finite set of inputs finds every difference, such as a replaced sentinel `-999`. Only a hash of the captured graph would. It was not built:
 the graph can change with the PyTorch version or a refactoring, which would refuse correct banks and stored models, and the servers capture no graph.
 
-**Cost.** 32 more forward passes of 8 rows per module and start. No step changes.
+**Cost.** 46 more forward passes of 8 rows per module and start. No step changes.
 
 **Test.** `test_fingerprint_differs_for_code_that_differs_only_on_large_inputs`. `test_fingerprint_differs_for_code_that_differs_only_on_one_value` is expected to fail.

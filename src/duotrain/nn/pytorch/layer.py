@@ -73,6 +73,7 @@ def load_graph(source: ModuleSource) -> Function:
     captured_module = capture_module(source)  # This imports PyTorch while it waits.
     from duotrain.nn.pytorch.graph import GraphFunction
 
+    _limit_thread_count()
     return GraphFunction(captured_module)
 
 

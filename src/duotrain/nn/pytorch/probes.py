@@ -37,7 +37,7 @@ _SPAN_TOLERANCE = 2e-6  # A float32 kernel's last bit depends on the element's i
 _GRADIENT_TOLERANCE = 1e-5  # A module may sum over rows in float32.
 # Stochastic depth changes only a few calls.
 _RANDOM_CALL_COUNT = 1024
-_OPERATOR_LIMIT_FACTOR = 32  # The range has 7 times as many calls.
+_OPERATOR_LIMIT_FACTOR = 32  # The range has about 10 times as many calls.
 COUPLING_PROBLEM = (
     "couples the rows of a batch, which no single silo holds; "
     "replace BatchNorm or attention across rows with a per-row layer"

@@ -18,6 +18,8 @@ _FRACTION_BITS = 16
 _RANGE_BOUNDS = tuple(2.0**exponent for exponent in (-12, -8, -4, 7, 10, 13, 16))
 # Large inputs amplify the differences between platforms, as in the sine of a product.
 _RANGE_FRACTION_BITS = 8
+# Far above a rounding error, so that all platforms agree on whether the outputs depend on it.
+_INPUT_PERTURBATION = 2.0**-30
 
 
 def compute_projections(
@@ -46,29 +48,42 @@ def compute_projections(
 def compute_range_projections(function: Function, weights: Floats, width: int) -> list[int | None]:
     """Like `compute_projections`, for zeros and for the other magnitudes, each with both signs.
 
-    The weight gradient is omitted, because it multiplies a rounding error by the input.
+    Results that rounding may decide are omitted: the weight gradient, the input gradient of large
+    inputs, whose terms may cancel, and outputs that `_INPUT_PERTURBATION` visibly changes.
     """
     weights = add_weight_noise(weights, "weights", _WEIGHT_NOISE_BOUND)
     rows = draw_probe_values("range inputs", _ROW_COUNT, width)
     rows[0] = 0
     rows[1] *= draw_probe_values("nulls", 1, width)[0] < 0
+    factors = 1 + _INPUT_PERTURBATION * draw_probe_values("perturbation", _ROW_COUNT, width)
     projections: list[int | None] = []
     for bound in _RANGE_BOUNDS:
         for inputs in bound * rows, -bound * rows:
             try:
                 outputs, backward = function.forward(weights, inputs, is_training=True)
-                input_gradient, _ = backward(draw_probe_values("gradient", *outputs.shape))
-                scores, _ = function.forward(weights, inputs, is_training=False)
+                results = [outputs]
+                if bound < 1:
+                    results.append(backward(draw_probe_values("gradient", *outputs.shape))[0])
+                results.append(function.forward(weights, inputs, is_training=False)[0])
+                perturbed, _ = function.forward(weights, inputs * factors, is_training=True)
             except Exception as error:
                 raise_resource_error(error)
                 projections.append(None)
                 continue
-            results = outputs, scores, input_gradient
-            projections += [_project_values(x, _RANGE_FRACTION_BITS) for x in results]
+            changes = np.abs(_compress_values(perturbed) - _compress_values(outputs))
+            if changes.max(initial=0.0) > 2.0**-_RANGE_FRACTION_BITS:
+                projections.append(None)
+            else:
+                projections += [_project_values(x, _RANGE_FRACTION_BITS) for x in results]
     return projections
 
 
+def _compress_values(result: Floats) -> Floats:
+    values: Floats = np.arcsinh(np.nan_to_num(result.ravel()))
+    return values
+
+
 def _project_values(result: Floats, fraction_bits: int) -> int:
-    values = np.arcsinh(np.nan_to_num(result.ravel()))
+    values = _compress_values(result)
     projection = np.sum(values * draw_probe_values("projection", 1, values.size)[0])
     return round(math.ldexp(projection, fraction_bits))
