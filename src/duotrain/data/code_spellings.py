@@ -41,7 +41,10 @@ def list_spelling_flags(folded_text: str, canonical_text: str) -> list[int]:
     digit_count = len(canonical_text.lstrip("0"))
     is_number = canonical_text.isdigit() and not folded_text.isalpha()
     if is_number and digit_count <= _MAX_DIGIT_COUNT:
-        zero_count = len(folded_text) - len(canonical_text) if folded_text.isdigit() else 0
+        digits = folded_text.removeprefix("0x").removeprefix("\\x")
+        zero_count = len(digits) - len(canonical_text) if digits.isdigit() else 0
+        # Long paddings share flags with each other, but never with an unpadded number.
+        padding_index = zero_count and 1 + (zero_count - 1) % (GROUP_SIZE - 1)
         group = BOOLEAN_GROUP_COUNT + digit_count
-        flags.append(group * GROUP_SIZE + zero_count % GROUP_SIZE)
+        flags.append(group * GROUP_SIZE + padding_index)
     return flags

@@ -102,6 +102,8 @@ class CentralRun:
         silos: Mapping[str, SiloData],
         executor: ThreadPoolExecutor,
         remote_silos: RemoteSilos = NO_REMOTE_SILOS,
+        *,
+        is_replay: bool = False,
     ) -> None:
         self.model = create_central_model(job)
         self.row_pool: RowPool | None = None
@@ -132,7 +134,7 @@ class CentralRun:
         terms = [self.silo_state.create_setup_term(*item) for item in self._summaries.items()]
         summed_terms = self._add_remote_terms("setup", np.sum(terms, axis=0))
         self._setup_sum = run_immediately(reduce_setup_sum(PlainEngine(), job, summed_terms))
-        self.silo_state.apply_setup(self._setup_sum)
+        self.silo_state.apply_setup(self._setup_sum, is_replay)
         statistics = self.silo_state.statistics
         list(executor.map(lambda silo: silo.open_tables(statistics), silos.values()))
         self.has_validation_rows = any(self.layout.count_validation_rows(file_row_counts))
@@ -343,7 +345,7 @@ def run_reference(
             )
             for name, path in silo_files.items()
         }
-        run = run_type(job, silos, executor)
+        run = run_type(job, silos, executor, is_replay=plans is not None)
         if plans is None and run.silo_state.model_refusal:
             raise ConfigError(run.silo_state.model_refusal)
         has_bank_metrics = plans is None and run.is_fixed_point

@@ -36,14 +36,19 @@ class FloatRun(CentralRun):
     is_fixed_point = False
 
     def __init__(
-        self, job: Job, silos: Mapping[str, SiloData], executor: ThreadPoolExecutor
+        self,
+        job: Job,
+        silos: Mapping[str, SiloData],
+        executor: ThreadPoolExecutor,
+        *,
+        is_replay: bool = False,
     ) -> None:
         if job.training.is_continuation:
             raise ConfigError(
                 "training.step_offset continues from an optimizer state in fixed point; use "
                 "--arithmetic fixed, or run the whole schedule in float64 without step_offset"
             )
-        super().__init__(job, silos, executor)
+        super().__init__(job, silos, executor, is_replay=is_replay)
         self._job, self._float_model = job, FloatModel(job)
         layout = self._float_model.layout
         tensors = read_warm_start(job, {item.name: item.stored_shape for item in layout.parameters})

@@ -144,14 +144,11 @@ def _decode_column_forms(
 def decode_statistics(job: Job, released: Words, earlier: Statistics | None) -> Statistics:
     """`earlier` is from the warm-start file. A column is untrained if no run had values of it.
 
-    Raise ConfigError if a column has conflicting forms or spellings, or an evaluation has the
-    trained rows.
+    Raise ConfigError if a column has conflicting forms, or an evaluation has the trained rows.
     """
     span, column_forms = _get_flag_span(job), _decode_column_forms(job, released, earlier)
     if len(released) == count_setup_words(job):
         check_column_forms(column_forms, job.get_rules().reads_cells_strictly)
-        if job.get_rules().reads_cells_strictly and not job.training.is_evaluation:
-            check_spellings(job, released[_get_spelling_span(job)])
     if earlier is not None and job.training.is_evaluation:
         _check_new_rows(job, released, earlier)
         return earlier
@@ -208,15 +205,12 @@ def _trains_column(job: Job, name: str) -> bool:
 def check_unchanged_keys(job: Job, released: Words, earlier: Statistics) -> None:
     """Raise ConfigError if a warm start may hold out a trained row whose inputs have changed.
 
-    Without a split key, such a row looks like a new one. So does a key with another date format.
+    Without a split key, such a row looks like a new one.
     """
     spec = job.data
-    if spec.stable_inputs or spec.validation_fraction in (0, 1):
+    if spec.split_key or spec.stable_inputs or spec.validation_fraction in (0, 1):
         return
     if len(released) != count_setup_words(job):  # The run has another setup version.
-        return
-    if spec.split_key:
-        _check_key_formats(job, released, earlier)
         return
     is_unchanged = decode_fingerprint(job, released) == earlier.row_fingerprint
     is_unchanged &= len(list_fingerprint_columns(job)) == len(spec.input_names)
@@ -229,6 +223,19 @@ def check_unchanged_keys(job: Job, released: Words, earlier: Statistics) -> None
             "the silos validation files of new rows, then start a new run with empty state "
             "directories"
         )
+
+
+def check_notations(job: Job, released: Words, earlier: Statistics | None) -> None:
+    """Raise ConfigError if the silos' spellings conflict, or their key formats are not `earlier`'s.
+
+    A run pins neither, so a converted file with the same values can change both.
+    """
+    if len(released) != count_setup_words(job):  # See `decode_statistics`.
+        return
+    if earlier is not None and not job.data.stable_inputs:
+        _check_key_formats(job, released, earlier)
+    if job.get_rules().reads_cells_strictly and not job.training.is_evaluation:
+        check_spellings(job, released[_get_spelling_span(job)])
 
 
 def _check_key_formats(job: Job, released: Words, earlier: Statistics) -> None:
@@ -256,7 +263,9 @@ def _check_new_rows(job: Job, released: Words, earlier: Statistics) -> None:
 
 def decode_weight_totals(job: Job, released: Words) -> WeightTotals | None:
     span = _get_weight_span(job)
-    return WeightTotals(*released[span.start : span.stop].tolist()) if span else None
+    if not span or len(released) != count_setup_words(job):  # See `decode_statistics`.
+        return None
+    return WeightTotals(*released[span.start : span.stop].tolist())
 
 
 def decode_class_comparison(job: Job, released: Words) -> ClassComparison | None:

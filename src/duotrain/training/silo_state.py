@@ -44,6 +44,7 @@ from duotrain.training.continued_runs.warm_start import (
 from duotrain.training.model import STOPPING_WORDS, SplitModel
 from duotrain.training.placement.run_layout import RunLayout
 from duotrain.training.setup_results import (
+    check_notations,
     check_unchanged_keys,
     create_setup_term,
     decode_class_comparison,
@@ -212,9 +213,12 @@ class SiloState:
             dense_weights[:] = self._model.silo.encode_weights(self._next_state[0])
         self._tables.write_weights(weights, update)
 
-    def apply_setup(self, released: Words) -> None:
+    def apply_setup(self, released: Words, is_replay: bool = False) -> None:
         """Raise ConfigError if the row weights are too small, a column has conflicting forms, or
-        the held-out rows are not those of the warm-start file."""
+        the held-out rows are not those of the warm-start file.
+
+        With `is_replay`, `released` is recomputed from files that may have been converted.
+        """
         job = self._model.job
         self.class_comparison = decode_class_comparison(job, released)
         self.weight_totals = decode_weight_totals(job, released)
@@ -224,7 +228,10 @@ class SiloState:
             check_fingerprint(job, released, self._warm_statistics.row_fingerprint)
             if not self.model_refusal:  # Its remedy comes first.
                 check_unchanged_keys(job, released, self._warm_statistics)
-        self.statistics = decode_statistics(job, released, self._warm_statistics)
+        statistics = decode_statistics(job, released, self._warm_statistics)
+        if not is_replay:
+            check_notations(job, released, None if self.model_refusal else self._warm_statistics)
+        self.statistics = statistics
 
     def apply_step(self, released: Words, step: int) -> TableUpdate:
         if self._prepared is not None and self._prepared[0] is released:

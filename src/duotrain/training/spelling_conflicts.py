@@ -20,7 +20,7 @@ from duotrain.ring.types import Words
 _SILO_COUNT_BITS, _FLAG_COUNT_BITS = 28, 8
 _BOOLEAN_PROBLEM = (
     "two spellings of one boolean, like F and N, beside other values. They would be one category; "
-    'set type = "text" for this column in the job if they are codes'
+    'use one spelling, or set type = "text" for this column in the job if they are codes'
 )
 _PADDING_PROBLEM = (
     "numbers with different leading zeros, like 007 and 7. They would be one category; set "

@@ -107,7 +107,9 @@ class Replay:
             thread_count = min(self.process_count or MAX_THREAD_COUNT, get_core_count())
             executor = resources.enter_context(ThreadPoolExecutor(thread_count))
             remote_silos = RemoteSilos(names, session.add_terms, session.initial_seeds)
-            run = CentralRun(self.job, {self.silo_name: self.data}, executor, remote_silos)
+            run = CentralRun(
+                self.job, {self.silo_name: self.data}, executor, remote_silos, is_replay=True
+            )
             if process_count := self._choose_process_count(run):
                 run.row_pool = RowPool(run.model, process_count)
                 resources.callback(run.row_pool.close)

@@ -11,6 +11,7 @@ from pathlib import Path
 
 import msgspec
 import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 from cluster.compatibility.archives import extract_run
@@ -172,6 +173,41 @@ def test_types_of_a_converted_file_are_no_difference(tmp_path):
     directory = workspace.run_directory / SILO
     for path, form in (directory, "compact_date"), (get_verification_directory(directory), "date"):
         assert read_model(path / MODEL_FILE_NAME).statistics.column_forms == (("merchant", form),)
+
+
+def convert_merchant_column(workspace, cells):
+    path = workspace.data_directory / f"{SILO}.parquet"
+    table = pq.read_table(path).drop_columns("merchant")
+    pq.write_table(table.append_column("merchant", pa.array(cells * 30)), path)
+
+
+def assert_verifications_pass(workspace):
+    paths = workspace.job_path, workspace.data_directory, workspace.run_directory
+    assert run_command(["verify", *map(str, workspace.get_arguments())]) == 0
+    assert {result.state for result in api.verify_distributed(*paths)} == {"passed"}
+
+
+def test_converted_file_without_its_leading_zeros_is_verified(tmp_path):
+    workspace = create_typed_workspace(tmp_path, ["0742", "0763", "5411"])
+    workspace.run_cluster()
+    convert_merchant_column(workspace, [742, 763, 5411])
+    assert_verifications_pass(workspace)
+
+
+def test_warm_start_is_verified_with_a_converted_file_that_needs_no_key_format(tmp_path):
+    days = [date(2024, 3, day) for day in (1, 2, 5)]
+    workspace = create_typed_workspace(tmp_path, [f"{day:%d.%m.%Y}" for day in days])
+    for name in SILO, "bank-001":
+        path = workspace.data_directory / f"{name}.parquet.toml"
+        path.write_text('date_formats.merchant = "%d.%m.%Y"')
+    job = {"data": {"split_key": "merchant", "validation_fraction": 0.5}}
+    write_job(workspace.job_path, job)
+    api.train_reference(workspace.job_path, workspace.data_directory, tmp_path / "first")
+    write_job(workspace.job_path, job | {"model": {"warm_start": "first/model.safetensors"}})
+    workspace.run_cluster()
+    convert_merchant_column(workspace, days)
+    (workspace.data_directory / f"{SILO}.parquet.toml").unlink()
+    assert_verifications_pass(workspace)
 
 
 def test_other_refused_cells_give_no_pass_and_no_false_failure(tmp_path):

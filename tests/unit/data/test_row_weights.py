@@ -10,6 +10,7 @@ import pytest
 
 from duotrain import api
 from duotrain.config.job_file import get_job_hash, load_job
+from duotrain.config.run_rules import RunRules
 from duotrain.config.run_table import RunTable
 from duotrain.data.preparation.table import scan_table
 from duotrain.data.rows import Rows
@@ -34,6 +35,7 @@ from duotrain.training.setup_results import (
 )
 from duotrain.training.silo_rows.silo_data import Chunk
 from duotrain.training.silo_rows.silo_profile import create_silo_profile
+from duotrain.training.silo_state import SiloState
 from support.cluster_harness import create_table, create_workspace, run_cli
 from support.continuation_harness import create_evaluation_workspace
 from support.data_fixtures import create_job, load_rows
@@ -145,6 +147,20 @@ def test_banks_learn_no_weight_sum_above_the_minimum(row_count, excess, expected
     words[_get_weight_span(job)] = row_count, row_count, min_sum + excess
     released = run_immediately(reduce_setup_sum(PlainEngine(), job, words))
     assert decode_weight_totals(job, released) == (row_count, row_count, min_sum + expected_excess)
+
+
+@pytest.mark.parametrize("fingerprint", [-(2**62), 2**62])
+def test_snapshot_of_setup_version_6_loads_before_the_silo_knows_that_version(fingerprint):
+    """Version 7 has the key's format hash before the totals, and the fingerprint follows them."""
+    job = create_job(data={"weight": "w", "split_key": "k", "validation_fraction": 0.3})
+    stored_job = job.replace_rules(RunRules.from_setup_version(6))
+    released = np.zeros(count_setup_words(stored_job), np.int64)
+    released[_get_weight_span(stored_job)] = totals = 600, 600, 600 << 14
+    released[-1] = fingerprint
+    for each_job, expected in (job, None), (stored_job, totals):
+        state = SiloState(create_central_model(each_job))
+        state.apply_setup(released)
+        assert state.weight_totals == expected
 
 
 @pytest.mark.parametrize("data", [{}, {"weight": "w"}])

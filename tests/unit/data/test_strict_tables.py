@@ -544,6 +544,7 @@ def create_code_banks(directory, cells_by_bank, **column):
         ((["007"], ["x"], ["07"]), "leading zeros"),
         ((["00", "x"], ["0", "x"]), "leading zeros"),
         ((["7", "007"],), "leading zeros"),
+        ((["000000000012345"], ["12345"]), "leading zeros"),
         ((["F", "M"], ["N", "M"]), "two spellings of one boolean"),
         ((["T"], ["1"], ["2"]), "two spellings of one boolean"),
     ],
@@ -565,6 +566,7 @@ def test_distinct_codes_of_two_banks_are_distinct_categories(tmp_path, cells_by_
         ((["Y", "N"], ["t", "f"], [1, 0]), {}),
         ((["true", "U"], ["1", "U"]), {}),
         ((["+0007."], [7.0], ["7"]), {}),
+        ((["0012345678901234"], ["0x0012345678901234"], ["\\x0012345678901234"]), {}),
         ((["0742"], [742]), {"type": "integer"}),
     ],
 )

@@ -171,7 +171,7 @@ def test_checksum_file_marks_only_an_s3_copy(tmp_path):
         assert is_in_s3_copy(root / "bank.csv") == is_copy
 
 
-def train_with_key_formats(directory, name, patterns, **data):
+def train_with_key_formats(directory, name, patterns, column_name="DAY", **data):
     """Each pattern is one bank's. Every key is a valid date with its day and month swapped too."""
     days = [f"2023-{1 + index % 12:02}-{1 + index // 12 % 12:02}" for index in range(400)]
     table = create_table(400).append_column("day", pa.array(days))
@@ -179,7 +179,7 @@ def train_with_key_formats(directory, name, patterns, **data):
     for index, pattern in enumerate(patterns):
         if pattern:
             path = directory / f"{name}-data" / f"bank-{index:03}.parquet.toml"
-            path.write_text(f'date_formats.DAY = "{pattern}"')
+            path.write_text(f'date_formats.{column_name} = "{pattern}"')
     job = {"data": {"validation_fraction": 0.3, "split_key": "day", **data}}
     if name == "first":
         return train_model(directory, name, job, table)
@@ -211,4 +211,18 @@ def test_added_date_format_of_a_split_key_keeps_the_holdout_or_is_refused(
 def test_stable_inputs_allows_a_date_format_that_keeps_the_keys(tmp_path):
     first = train_with_key_formats(tmp_path, "first", ["", ""])
     second = train_with_key_formats(tmp_path, "second", ["%Y-%m-%d", ""], stable_inputs=True)
+    assert second["validation"] == first["validation"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the model has no key_format_hash")
+def test_removed_key_format_after_a_model_of_0_3_0_keeps_the_holdout_or_is_refused(
+    tmp_path, monkeypatch
+):
+    with monkeypatch.context() as patch:
+        patch.setattr(api, "SETUP_VERSION", 6)
+        first = train_with_key_formats(tmp_path, "first", ["%Y-%d-%m", ""], "day")
+    try:
+        second = train_with_key_formats(tmp_path, "second", ["", ""])
+    except ConfigError:
+        return
     assert second["validation"] == first["validation"]
