@@ -265,6 +265,23 @@ async def test_parity_of_release_0_3_0_restores_a_record_and_is_extended(
 
 
 @run_with_pair
+async def test_parity_of_release_0_3_0_is_kept_if_the_last_record_of_a_block_is_missing(
+    pair, monkeypatch
+):
+    monkeypatch.setattr(parity, "BLOCK_RECORD_COUNT", 32)
+    with monkeypatch.context() as patches:
+        patches.setattr(parity, "SYNDROME_COUNT", 1)
+        records = await commit_and_prune(pair, 40)
+        pair.close()
+    execute_sql(pair.directories[0], "DELETE FROM records WHERE record_index = ?", 31)
+    shutil.rmtree(pair.directories[1])
+    await pair.restart()
+    await pair.connect()
+    for directory in pair.directories:
+        assert [entry.record for entry in read_history(directory).entries[1:]] == records
+
+
+@run_with_pair
 async def test_parity_restores_every_three_records_of_a_stripe(pair):
     await commit_and_prune(pair, 100)
     pair.close()

@@ -39,7 +39,7 @@ def advance_parity(connection: sqlite3.Connection, start_index: int, stop_index:
     for block_index in range(
         start_index // BLOCK_RECORD_COUNT, -(-stop_index // BLOCK_RECORD_COUNT)
     ):
-        parity = _select_parity(connection, block_index)
+        parity = stored_parity = _select_parity(connection, block_index)
         if len(parity.syndromes) != SYNDROME_COUNT * STRIPE_COUNT:
             parity = _create_empty_parity(block_index)
         block_stop = min(stop_index, (block_index + 1) * BLOCK_RECORD_COUNT)
@@ -51,6 +51,8 @@ def advance_parity(connection: sqlite3.Connection, start_index: int, stop_index:
             _toggle_entry(syndromes, entry)
             entry_count += 1
         parity = Parity(parity.stop_index + entry_count, list(map(_to_bytes, syndromes)))
+        if parity.stop_index < stored_parity.stop_index:
+            continue  # The block's last records are missing, and only stored_parity restores them.
         queries.update_metadata(connection, _get_name(block_index), msgspec.msgpack.encode(parity))
 
 
