@@ -69,8 +69,8 @@ The model has no rewinds, deferred banks or bank replicas, and its handshake has
 
 ## What remains
 
-A chain can still fork if the banks lose their disks, one server's current disk is replaced by a backup from the moment of the takeover, and the other server's elected coordinator is down.
-What the nodes see then equals a restart with one machine missing, so no rule can separate the two. An empty disk or an older backup [is noticed](bugs/emptied-pair-vouches-for-stale-coordinator.md) when the link forms.
+A chain can still fork if the banks lose their disks, one server's current disks are replaced by a backup from the moment of the other server's takeover, and the other server's elected coordinator is down.
+What the nodes see then equals a restart with one machine missing, so no rule can separate the two. An empty disk or an older backup is noticed [when the link forms](bugs/emptied-pair-vouches-for-stale-coordinator.md), or [by the banks](bugs/restored-pair-counts-for-replaced-coordinator.md) if both coordinators have it.
 The same fork follows if both first coordinators and the banks are emptied and the standbys are late, which equals a new run.
 Rule 1 then keeps the replaced records, and stops their coordinator with an error when it returns.
 

@@ -10,7 +10,7 @@
 The banks then elected the other server's replaced coordinator.
 
 **Fix.** If two coordinators link with different terms, an empty chain, or chains more than one record apart, both store `min_current_record_count` in their term.
-That is two more than the longer chain, because one record may be pending. Until the chain has that length, the pair counts only for its own server's election.
+A longer chain at the elected one [is exempt](sequential-stop-blocks-takeover.md). The count is two more than the longer chain, because one record may be pending. Until the chain has that length, the pair counts only for its own server's election.
 So does any pair for a bank without a head. A candidate that is empty or was never linked is exempt, so that a run can start and standbys can be added.
 
 Storing a count instead of a flag needs no later write to clear it. Requiring the same server's pair always would be simpler, but then no site could restart with one machine missing.

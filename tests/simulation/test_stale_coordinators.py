@@ -96,6 +96,30 @@ def test_emptied_banks_and_server_wait_for_the_other_servers_elected_coordinator
 
 
 @pytest.mark.parametrize("names", [SERVER_NAMES, SERVER_NAMES[::-1]], ids=str)
+@pytest.mark.parametrize("bank_disk", ["old", "newest"])
+def test_pair_restored_to_one_backup_gets_no_replaced_coordinator_elected(names, bank_disk):
+    """The restored coordinators have equal terms and chains, so their link shows no lost disk."""
+    restored_name, replaced_name = names
+    with start_run(step_count=25) as run:
+        run.observe_failover = lambda failover: None  # Only a replaced record is a violation.
+        begin_training(run)
+        restored_names = restored_name, f"{restored_name}.1", *(x.name for x in run.world.silos)
+        images = {name: run.nodes[name].get_image() for name in restored_names}
+        run.advance_by(5)
+        if bank_disk == "newest":
+            images |= {node.name: node.get_image() for node in run.world.silos}
+        restart_replaced = run.lose_node(replaced_name)
+        run.advance_by(5)
+        restart_elected = run.lose_node(f"{replaced_name}.1")
+        for name, image in images.items():
+            run.replace_disk(name, image)
+        restart_replaced()
+        run.expect_stall(10)
+        restart_elected()
+        run.check_models()
+
+
+@pytest.mark.parametrize("names", [SERVER_NAMES, SERVER_NAMES[::-1]], ids=str)
 def test_restarted_banks_rely_on_a_pair_that_has_committed_since_it_lost_a_disk(names):
     with start_run() as run:
         begin_training(run)
@@ -105,6 +129,21 @@ def test_restarted_banks_rely_on_a_pair_that_has_committed_since_it_lost_a_disk(
         run.lose_node(names[1])
         for node in run.world.silos:
             run.restart_node(node.name)
+        run.advance_by(3)
+
+
+@pytest.mark.parametrize("names", [SERVER_NAMES, SERVER_NAMES[::-1]], ids=str)
+@pytest.mark.parametrize("suffix", ["", ".1"])
+def test_run_resumes_without_one_coordinator_after_a_sequential_stop(names, suffix):
+    """The coordinator that stops last has been elected, and has the longer chain."""
+    first_name, lost_name = names[0] + suffix, names[1]
+    with start_run() as run:
+        begin_training(run)
+        restart_nodes = {first_name: run.lose_node(first_name)}
+        run.advance_by(5)
+        restart_nodes |= {x: run.lose_node(x) for x in list_other_names(run, [first_name])}
+        for name in list_other_names(run, [lost_name]):
+            restart_nodes[name]()
         run.advance_by(3)
 
 

@@ -7,13 +7,17 @@ bank receives proves nothing, because a replaced coordinator has records too. No
 coordinator, because banks that had lost their votes may have elected it.
 
 A linked pair that has lost a disk can lack records too. So it counts for the other server's
-election only while no lost disk is evident: the pair is current, and the bank has a head.
+election only while no lost disk is evident: the pair is current, the bank has a head, and the
+candidate's chain is not much longer than the pair's.
 """
 
 from collections.abc import Collection
 from typing import NamedTuple
 
 from duotrain.protocol.standby_messages import CoordinatorRole, Vote
+
+MAX_RECORD_COUNT_DIFFERENCE = 2
+"""Without a lost disk, two servers' chains differ by at most one record and a pending one."""
 
 
 class SeenChain(NamedTuple):
@@ -81,8 +85,10 @@ class VoteMachine:
             return False
         if self._min_record_counts is not None:
             has_head = seen.record_count > 0 or seen.is_rewinding
+            pair_record_count = self._min_record_counts[1 - server_index]
+            is_similar = record_count <= pair_record_count + MAX_RECORD_COUNT_DIFFERENCE
             has_witness = server_index in self._linked_indexes or (
-                self._has_current_pair and has_head
+                self._has_current_pair and has_head and is_similar
             )
             is_new = role.term_number == 0 or record_count == 0  # It was never linked, or is empty.
             has_records = record_count >= self._min_record_counts[server_index]

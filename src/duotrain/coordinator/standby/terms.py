@@ -16,6 +16,7 @@ Disks can be lost or restored, so four further rules limit the harm of a wrong e
 - Only a linked coordinator reports that a record is lost. Any other resigns until it is linked.
 - If two coordinators link with different terms or chains, one may have lost a disk on which it was
   elected. They are *current* only after a further commit, which the other server must confirm.
+  A longer chain at the coordinator that was elected in their common term shows no lost disk.
 
 No rule depends on a clock. tests/simulation/election_model.py explores every schedule of a bounded
 model, and journal/election-rules.md has the argument.
@@ -72,10 +73,12 @@ def choose_link_action(
 def create_link_term(own: ReplicaState, other: ReplicaState, is_leader: bool) -> StoredTerm:
     """The leader may store its term only after the follower has."""
     min_count = max(own.min_current_record_count, other.min_current_record_count)
-    shorter_count, longer_count = sorted(state.chain.record_count for state in (own, other))
+    shorter, longer = sorted((own, other), key=lambda state: state.chain.record_count)
+    shorter_count, longer_count = shorter.chain.record_count, longer.chain.record_count
     # An intact standby's chain differs by at most one record, and so can the other server's.
-    has_similar_chain = shorter_count > 0 and longer_count <= shorter_count + 1
-    if not has_similar_chain or own.term_number != other.term_number:
+    # A coordinator that was elected in their common term has continued without the other.
+    has_expected_length = longer_count <= shorter_count + 1 or longer.was_elected
+    if not (shorter_count and has_expected_length and own.term_number == other.term_number):
         min_count = max(min_count, longer_count + 2 if longer_count else 1)
     number = max(own.term_number, other.term_number) + 1
     return StoredTerm(number, is_candidate=is_leader, min_current_record_count=min_count)
