@@ -10,7 +10,7 @@
 
 **Fix.** A bank without consent also compares them when it applies the setup record of a run without steps.
 The servers do not have the results, so a refusing bank also sends them `MinimumsRefusal`, and they halt the run with a reason from public values.
-They ignore it in mid-run and after an export, where one bank's restart without its option must not stop the other nodes.
+They ignore it in mid-run and after an export, where one bank's restart without its option must not stop the other nodes. [A later fix](minimums-refusal-halted-the-wrong-runs.md) corrects that condition.
 
 **Cost.** Such a job can no longer end with `--steps 0`, only with `release_step = 0`. After the halt, every node must be started again.
 

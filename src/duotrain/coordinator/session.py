@@ -20,7 +20,7 @@ from duotrain.coordinator.helper import Helper
 from duotrain.coordinator.node import CoordinatorNode
 from duotrain.coordinator.orchestrator import Orchestrator
 from duotrain.coordinator.silo_admission import SiloAdmission
-from duotrain.coordinator.silos.record_stream import RecordDeliverySource
+from duotrain.coordinator.silos.record_stream import RecordDeliverySource, SiloLink
 from duotrain.coordinator.silos.silo_registry import SiloRegistry
 from duotrain.errors import (
     HaltError,
@@ -179,15 +179,23 @@ class PeerSession:
         options = node.options.replace_setup_version(version)
         return options, options.create_model()
 
-    def _halt_below_minimums(self, options: NodeOptions, silos: SiloRegistry, name: str) -> None:
-        """Do nothing in mid-run or after an export: the bank may only have omitted its option."""
+    def _halt_below_minimums(
+        self, options: NodeOptions, silos: SiloRegistry, link: SiloLink
+    ) -> None:
+        """Do nothing after an export, or if a bank may only have omitted its option in mid-run.
+
+        A replica that consents refuses only a release, for the banks that do not.
+        """
         head, job, run = self._node.ledger.head, options.job, options.consortium.run
-        if head and head.step and (options.stop_step is None or head.kind == "export"):
+        step = min(options.stop_step or job.training.steps, job.training.steps)
+        may_omit_option = not link.hello.allows_gradient_sharing and (
+            options.stop_step is None or link.name in silos.consenting_names
+        )
+        if head and head.step and (head.kind == "export" or (may_omit_option and head.step < step)):
             return
         if not self._halt.done():
             terms = RunTerms(job, run, silos.layout.stream.training_row_count)
-            step = min(options.stop_step or job.training.steps, job.training.steps)
-            self._halt.set_exception(RunHalted(describe_minimums_refusal(terms, step, name)))
+            self._halt.set_exception(RunHalted(describe_minimums_refusal(terms, step, link.name)))
 
     def _open_registry(self, options: NodeOptions, model: SplitModel) -> SiloRegistry:
         node = self._node

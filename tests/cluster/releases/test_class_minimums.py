@@ -12,6 +12,7 @@ from support.release_harness import (
     REFUSING_NAME,
     create_private_run,
     expect_halt,
+    interrupt_release,
     list_steps,
     release_model,
     start_until_step,
@@ -56,6 +57,44 @@ def test_servers_wait_for_a_bank_that_restarts_without_its_consent(tmp_path):
         run.nodes[REFUSING_NAME].flags[CONSENT_FLAG] = True
         run.start_nodes(REFUSING_NAME)
         assert run.finish()["model_digest"] == run.workspace.compute_reference_digest()
+
+
+def test_bank_that_restarts_without_its_consent_before_a_release_step_halts_no_server(tmp_path):
+    with create_private_run(tmp_path, steps=40) as run:
+        run.control.set_release_minimums(class_row_count=50)
+        run.nodes[REFUSING_NAME].flags[CONSENT_FLAG] = True
+        run.set_run_table(release_step=30)
+        run.start_nodes(*run.nodes)
+        run.advance_to(3)
+        with run.take_offline(REFUSING_NAME):
+            run.nodes[REFUSING_NAME].flags[CONSENT_FLAG] = None
+            run.control.set_step_limit(None)
+        assert "training rows of each class" in run.expect_failures(REFUSING_NAME)[0]
+        run.nodes[REFUSING_NAME].flags[CONSENT_FLAG] = True
+        run.start_nodes(REFUSING_NAME)
+        assert run.finish()["model_digest"] == run.workspace.compute_reference_digest(30)
+
+
+def test_every_node_reports_the_refusal_of_the_last_release(tmp_path):
+    with create_private_run(tmp_path, steps=12) as run:
+        run.control.set_release_minimums(class_row_count=50)
+        run.nodes[REFUSING_NAME].flags[CONSENT_FLAG] = True
+        interrupt_release(run, None, "validation")
+        run.nodes[REFUSING_NAME].flags[CONSENT_FLAG] = None
+        start_until_step(run, None)
+        lines = run.expect_failures(*run.nodes)
+        assert all("training rows of each class" in line for line in lines)
+        assert list_steps(run, "export") == []
+
+
+def test_every_node_reports_a_later_release_step_below_the_class_minimum(tmp_path):
+    with create_private_run(tmp_path, row_counts=(600, 600), steps=40) as run:
+        run.control.set_release_minimums(class_row_count=10)
+        train_until_step(run, 1)
+        run.set_run_table(release_step=3)
+        start_until_step(run, None)
+        lines = run.expect_failures(*run.nodes)
+        assert all("training rows of each class" in line for line in lines)
 
 
 @pytest.mark.parametrize(

@@ -49,7 +49,9 @@ class SiloRegistry:
         self.on_message: Callable[[SiloLink, Any], None] = lambda link, message: None
         self.on_disconnection: Callable[[SiloLink], None] = lambda link: None
         self.on_check_result: Callable[[Connection, Any], None] = lambda connection, result: None
-        self.on_minimums_refusal: Callable[[str], None] = lambda name: None
+        self.on_minimums_refusal: Callable[[SiloLink], None] = lambda link: None
+        self.consenting_names: set[str] = set()
+        """The silos of which any hello in this session had allows_gradient_sharing."""
         self._options = options
         self._indexes = {name: index for index, name in enumerate(names)}
         self._source = source
@@ -215,6 +217,8 @@ class SiloRegistry:
         self.links[link.silo_index].append(link)
         roster, was_complete = self.roster, self.roster.is_complete
         roster.add_hello(link.silo_index, link.hello)
+        if link.hello.allows_gradient_sharing:
+            self.consenting_names.add(link.name)
         if roster.is_complete and not was_complete:
             hellos = [roster.hellos[index] for index in range(len(self.names))]
             entries = roster.setup.roster if roster.setup else hellos
@@ -258,7 +262,7 @@ class SiloRegistry:
                 self.on_check_result(connection, message)
                 return
             elif type(message) is messages.MinimumsRefusal:
-                self.on_minimums_refusal(link.name)
+                self.on_minimums_refusal(link)
                 return
             elif not isinstance(
                 message, messages.Done | messages.Failure | messages.Pong | messages.FinalPlan
