@@ -41,7 +41,7 @@ def create_layout(silo_count: int, policy: str) -> RunLayout:
             "straggler_policy": policy,
         },
     }
-    return RunLayout(msgspec.convert(content, Job), divide_rows(silo_count, 2_000_000).tolist(), 1)
+    return RunLayout(msgspec.convert(content, Job), divide_rows(silo_count, 2_000_000).tolist())
 
 
 def iterate_steps(layout: RunLayout) -> Iterator[tuple[Announce, RecordDelivery]]:

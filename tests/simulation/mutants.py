@@ -205,10 +205,10 @@ MUTANTS = {
         "P5",
         [
             Edit(
-                "worker.sums:Sums._add_messages",
-                "total += ring.unpack(words, total.shape)",
-                "total += ring.unpack(words, total.shape)"
-                ' * ((key, sender, self._task_plan.attempt.step) != ("term", 1, 2))',
+                "worker.sums:Sums._add_message",
+                ".unpack(words, total.shape)",
+                ".unpack(words, total.shape)"
+                ' * ((key, sender, task_plan.attempt.step) != ("term", 1, 2))',
             ),
             Edit(
                 "worker.sums:Sums._sum_part",
@@ -230,8 +230,19 @@ MUTANTS = {
     ),
     "serve_the_last_silo_with_two_terms_missing": Mutant(
         "P2",
-        [Edit("worker.sums:Sums._serve_last_silo", "remaining_count=1", "remaining_count=2")],
+        [
+            Edit(
+                "worker.sums:Sums._serve_last_silo",
+                "(silo_indexes) == 1",
+                "(silo_indexes) in (1, 2)",
+            )
+        ],
         _FINAL_PLANS,
+    ),
+    "serve_a_collector_with_two_subtotals_missing": Mutant(
+        "P2",
+        [Edit("worker.sums:Sums._serve_last_collector", "remaining_count=1", "remaining_count=2")],
+        _FINAL_PLANS | {"has_collector_groups": True, "worker_count": 3},
     ),
     "hold_parts_of_a_sum_forever": Mutant(
         "does not end",

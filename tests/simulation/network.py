@@ -197,7 +197,7 @@ class SimulatedConnection:
         """A simulated link has no upload limit."""
         self.send(message, *arrays)
 
-    def send_bulk(self, message, *arrays, priority):
+    def send_bulk(self, message, *arrays, priority, link_share=0.0):
         """Until the message leaves, `send` and any lower priority overtake it."""
         if frame := self._encode_frame(message, arrays):
             self._bulk_frames[b"".join(frames.encode_message(message, arrays)[0])] = frame

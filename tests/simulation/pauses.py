@@ -150,7 +150,7 @@ class World:
         training = SMALL_JOB["training"] | {"batch_size": BATCH_SIZE, "steps": step_count}
         training["straggler_policy"] = "defer" if remedy == "defer" else "wait"
         job = parse_job(tomli_w.dumps(SMALL_JOB | {"training": training}), "job")
-        self._layout = RunLayout(job, [6000 // (index + 1) for index in range(silo_count)], 1)
+        self._layout = RunLayout(job, [6000 // (index + 1) for index in range(silo_count)])
         self._links = [
             [Replica(self, index, replica) for replica in range(1 + (remedy == "replica"))]
             for index in range(silo_count)

@@ -51,11 +51,11 @@ def test_top_up_gets_the_terms_that_a_kept_bank_has_queued(monkeypatch, is_reset
     """
     send_bulk = SimulatedConnection.send_bulk
 
-    def send_delayed_term(connection, message, *arrays, priority):
+    def send_delayed_term(connection, message, *arrays, priority, **options):
         if isinstance(message, Contribution):
             connection.set_priority_limit(priority)
             connection.process.call_later(0.25, connection.set_priority_limit, math.inf)
-        send_bulk(connection, message, *arrays, priority=priority)
+        send_bulk(connection, message, *arrays, priority=priority, **options)
 
     with start_run(**TOP_UP_FIELDS, step_count=30) as run:
         run.advance_by(3)

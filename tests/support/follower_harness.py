@@ -72,7 +72,7 @@ class FakeChain:
         heads = SiloHeadStore(self.state_directory, get_job_hash(self.model.job), run=run)
         with contextlib.closing(heads):
             follower = SiloFollower(self.model, heads, self._options)
-            follower.state.create_layout({"bank": 100}, [0], 1)
+            follower.state.create_layout({"bank": 100}, [0])
             yield follower
 
     def apply_records(self, follower, indexes):

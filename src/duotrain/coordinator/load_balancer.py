@@ -19,8 +19,9 @@ HYSTERESIS = 0.75
 
 LATENESS_SMOOTHING = 0.2
 MIN_LATENESS = 0.15
-"""A silo that finishes this fraction of a step after the first quarter of the silos counts as
-having more rows. The median would hide the slow links where most silos have one."""
+"""A silo that finishes this fraction of a step after the early silos counts as having more rows."""
+MAX_EARLY_COUNT = 3
+"""The early silos are the first quarter, but at most this many, because most links may be slow."""
 MAX_IDLE_LATENESS = 0.08
 
 ROW_COST_BYTES = 5392
@@ -127,9 +128,9 @@ class SiloBalancer:
         """done_times maps each participant to the time of its Done."""
         self._unmeasured_step_count = max(0, self._unmeasured_step_count - 1)
         end_times = {i: t + self._term_mbit / self._get_rate(i) for i, t in done_times.items()}
-        quartile_time = sorted(end_times.values() or [0.0])[len(end_times) // 4]
+        early_time = sorted(end_times.values() or [0.0])[min(len(end_times) // 4, MAX_EARLY_COUNT)]
         for silo_index, end_time in end_times.items():
-            lateness = min(1.0, (end_time - quartile_time) / max(step_seconds, 1e-3))
+            lateness = min(1.0, (end_time - early_time) / max(step_seconds, 1e-3))
             previous = self._lateness.get(silo_index, 0.0)
             self._lateness[silo_index] = previous + LATENESS_SMOOTHING * (lateness - previous)
 

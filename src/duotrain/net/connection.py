@@ -87,6 +87,7 @@ class Connection:
             lambda parts: self.stream.write_from_thread(parts),
             lambda: self.stream.sender.fail_stream(),
         )
+        self._is_streaming = False
         self._meters: tuple[LinkMeter, PathMeter] | None = None
         self.stream = TlsStream(sock, context, send_thread, self, peer_label, tls_name)
         self._tail_probe = TailProbe(self.stream)
@@ -150,15 +151,29 @@ class Connection:
         """
         self._write_message(message, arrays)
 
-    def send_bulk(self, message: msgspec.Struct, *arrays: Words, priority: int) -> None:
+    def send_bulk(
+        self, message: msgspec.Struct, *arrays: Words, priority: int, link_share: float = 0.0
+    ) -> None:
         """Like `send`, but through the link's scheduler, where the lowest `priority` goes first.
 
         Any later `send` or lower priority may overtake `message`, even in mid-payload. The arrays
         are not copied, so the caller must not modify them afterwards.
+
+        With a `link_share`, other connections send the rest of a burst at the same time. The kernel
+        may then pace this one's part, which continues while the process is busy or stalled.
         """
+        if self._is_streaming and not link_share and not self.stream.sender.count_unsent_bytes():
+            self._is_streaming = False
+            self.limit_rate(None)
         byte_count = sum(array.nbytes for array in arrays)
         if self._meters is not None:
+            self._meters[0].has_streams |= link_share > 0
             self._meters[0].prepare_upload(byte_count)
+        if link_share and (rate := self._scheduler.admit_stream(priority, byte_count)):
+            self._is_streaming = True
+            self.limit_rate(math.ceil(link_share * rate))
+            self._write_message(message, arrays)
+            return
         if self._scheduler.admit_write(self._channel, priority, byte_count):
             self._write_message(message, arrays)
             return

@@ -79,8 +79,31 @@ def _shorten_timeouts(sock: socket.socket) -> None:
     with contextlib.suppress(OSError):
         sock.setsockopt(socket.IPPROTO_TCP, _TCP_DELACK_MAX_US, MAX_ACK_DELAY_MICROSECONDS)
     with contextlib.suppress(OSError):
-        if sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, 16).startswith(b"bbr"):
+        if _get_congestion_control(sock).startswith(b"bbr"):
             sock.setsockopt(socket.IPPROTO_TCP, _TCP_RTO_MIN_US, MIN_RETRANSMISSION_MICROSECONDS)
+
+
+def _get_congestion_control(sock: socket.socket) -> bytes:
+    return sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, 16).rstrip(b"\0")
+
+
+def restart_bbr(sock: socket.socket) -> None:
+    """Return BBR to its first phase, which sends at the maximum pacing rate. The window stays.
+
+    Later phases slow down to probe the path, for 200 ms in every 10 s. Among hundreds of busy
+    connections, one would delay every step (journal/many-slow-banks.md).
+    """
+    with contextlib.suppress(OSError, AttributeError):
+        name = _get_congestion_control(sock)
+        if name.startswith(b"bbr") and name in _list_allowed_congestion_controls():
+            for item in b"reno", name:
+                sock.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, item)
+
+
+@functools.cache
+def _list_allowed_congestion_controls() -> list[bytes]:
+    """Return those that a process without privileges may select."""
+    return Path("/proc/sys/net/ipv4/tcp_allowed_congestion_control").read_bytes().split()
 
 
 def set_max_pacing_rate(sock: socket.socket, bytes_per_second: int | None) -> None:

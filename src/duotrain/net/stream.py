@@ -14,6 +14,7 @@ from duotrain.net.sockets import (
     describe_os_error,
     enable_arrival_times,
     read_with_timestamp,
+    restart_bbr,
     set_max_pacing_rate,
 )
 from duotrain.net.tls import TlsContext, TlsSession
@@ -24,6 +25,7 @@ MAX_QUEUED_BYTES = 2**30
 MAX_BYTES_PER_KEY = 2**38
 # Reads of one socket before other callbacks get a turn.
 _MAX_READS_PER_CALLBACK = 16
+MIN_RESTART_INTERVAL_SECONDS = 0.2
 
 
 class StreamConsumer(Protocol):
@@ -70,7 +72,8 @@ class TlsStream:
         self.timestamp = b""
         """The kernel's timestamp of the latest input, after `measure_input`."""
         self._count_input: Callable[[int], None] | None = None
-        self._max_rate: int | None = None
+        self.max_rate: int | None = None
+        self._restart_time = 0.0
         self._socket = sock
         self._consumer = consumer
         self._input_buffer = context.input_buffer
@@ -130,8 +133,12 @@ class TlsStream:
 
     def limit_rate(self, bytes_per_second: int | None) -> None:
         """Pace all output that has not left yet. None removes the limit."""
-        if bytes_per_second != self._max_rate:
-            self._max_rate = bytes_per_second
+        if bytes_per_second and self._loop.time() >= self._restart_time:
+            self._restart_time = self._loop.time() + MIN_RESTART_INTERVAL_SECONDS
+            if not self.sender.count_unsent_bytes():  # Otherwise, the path may be slower.
+                restart_bbr(self._socket)
+        if bytes_per_second != self.max_rate:
+            self.max_rate = bytes_per_second
             set_max_pacing_rate(self._socket, bytes_per_second)
 
     def pause_reading(self) -> None:

@@ -30,18 +30,19 @@ class TailProbe:
         if self._loop.time() < self._expiry_time:
             self._schedule_probe(0)
 
-    def _schedule_probe(self, probe_index: int) -> None:
+    def _schedule_probe(self, probe_index: int, min_seconds: float = 0.0) -> None:
         if self._timer is not None:
             self._timer.cancel()
-        delay_seconds = PROBE_DELAYS_SECONDS[probe_index]
+        delay_seconds = max(min_seconds, PROBE_DELAYS_SECONDS[probe_index])
         self._timer = self._loop.call_later(delay_seconds, self._send_probe, probe_index)
 
     def _send_probe(self, probe_index: int) -> None:
         self._timer, sender = None, self._stream.sender
         if self._stream.error is not None:
             return
-        if sender.count_unsent_bytes():  # A probe would join the burst's last segment.
-            self.record_write()
+        if unsent_bytes := sender.count_unsent_bytes():  # A probe would join the last segment.
+            if self._loop.time() < self._expiry_time:
+                self._schedule_probe(0, unsent_bytes / (self._stream.max_rate or math.inf))
         elif sender.count_acknowledged_bytes() < sender.bytes_sent:
             self._stream.write([HEARTBEAT_FRAME])
             if probe_index + 1 < len(PROBE_DELAYS_SECONDS):

@@ -70,7 +70,7 @@ class AttemptRules:
         if attempt.row_counts:
             is_valid = attempt.participants == [i for i, n in enumerate(attempt.row_counts) if n]
         else:
-            is_valid = attempt.participants in ([index] for index in range(len(layout.routes)))
+            is_valid = attempt.participants in ([index] for index in range(len(layout.table_sizes)))
         if not is_valid:
             refuse_attempt(attempt, "its participants do not match its row_counts")
         task_count = len(list_parameter_tasks(self._model, attempt.kind))

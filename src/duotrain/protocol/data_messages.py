@@ -183,7 +183,8 @@ class ReleasedPart(BaseMessage, frozen=True):
     step through the collectors to the silos. Payload: the masked part of the payload "released".
 
     With lacks_own_term, it goes to the last silo whose Contribution is missing. That silo adds
-    those words itself, and so does not wait for a round trip.
+    those words itself, and so does not wait for a round trip. Before that, the owner sends it to
+    the last collector, which adds its other silos' terms.
 
     With is_validation, it goes only to the participants, which derive their sub-bins from it.
     """

@@ -129,7 +129,7 @@ class CentralRun:
         counts = self._add_remote_terms("row counts", counts.ravel()).reshape(counts.shape)
         table_sizes, held_out_counts, file_row_counts = counts.T.tolist()
         row_counts = dict(zip(names, table_sizes, strict=True))
-        self.layout = self.silo_state.create_layout(row_counts, held_out_counts, 1)
+        self.layout = self.silo_state.create_layout(row_counts, held_out_counts)
         self._summaries = dict(zip(silos, summaries, strict=True))
         terms = [self.silo_state.create_setup_term(*item) for item in self._summaries.items()]
         summed_terms = self._add_remote_terms("setup", np.sum(terms, axis=0))
@@ -286,8 +286,8 @@ class CentralRun:
             return split_chunks(sum(row_counts), CHUNK_ROW_COUNT)
         sizes = (
             chunk.stop - chunk.start
-            for row_count, routes in zip(row_counts, self.layout.routes, strict=True)
-            for route_rows in split_evenly(row_count, len(routes))
+            for row_count, route_count in zip(row_counts, self.layout.route_counts, strict=True)
+            for route_rows in split_evenly(row_count, route_count)
             for chunk in split_chunks(route_rows.stop - route_rows.start)
         )
         return (slice(*pair) for pair in pairwise(accumulate(sizes, initial=0)))

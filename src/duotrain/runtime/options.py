@@ -10,7 +10,7 @@ from duotrain.config.run_rules import RunRules
 from duotrain.net.endpoint import Endpoint
 from duotrain.net.identities.identity import Identity
 from duotrain.training.model import SplitModel
-from duotrain.training.placement.topology import prefers_large_parts
+from duotrain.training.placement.topology import has_many_silos, prefers_large_parts
 
 CACHE_DIRECTORY_NAME = "cache"
 """The subdirectory of a silo's state directory that holds its scanned and prepared rows."""
@@ -58,7 +58,9 @@ class NodeOptions:
         return replace(self, job=self.job.replace_rules(RunRules(setup_version)))
 
     def create_model(self) -> SplitModel:
-        worker_count = len(self.consortium.helper.workers)
         return SplitModel(
-            self.job, worker_count, has_large_parts=prefers_large_parts(self.consortium)
+            self.job,
+            len(self.consortium.helper.workers),
+            has_large_parts=prefers_large_parts(self.consortium),
+            has_many_silos=has_many_silos(self.consortium),
         )

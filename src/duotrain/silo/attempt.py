@@ -242,6 +242,8 @@ class SiloAttempt:
 
     def _open_window(self, sharing: TermSharing) -> None:
         context, attempt, link = self._context, self.attempt, self._context.executors.link
+        if context.model.collects_on_routes:  # The two collectors pace the sum.
+            return
         parts = context.model.list_parts(attempt.kind, Sum.SILO)
         if attempt.kind == "step" and len(parts) > 1 and link.rates.download < math.inf:
             sizes, senders = map(sharing.count_bytes, parts), map(sharing.get_primary, parts)

@@ -109,9 +109,7 @@ class SiloComputation:
         options, silo_index = node.options, self._settings.silo_index
         names = [silo.name for silo in options.consortium.silos]
         layout = node.follower.state.create_layout(
-            dict(zip(names, table_sizes, strict=True)),
-            held_out_counts,
-            len(options.consortium.helper.workers),
+            dict(zip(names, table_sizes, strict=True)), held_out_counts
         )
         executors = ExecutorGroup(
             self._settings,

@@ -45,6 +45,10 @@ of at most this size, or at least this many."""
 MIN_LARGE_SHARD_SIZE = 24_000
 MIN_LARGE_PART_SIZE, LARGE_PART_COUNT = 40_000, 4
 MAX_LARGE_SUM_SIZE = 2**19
+MAX_ROUTED_PARAMETER_COUNT = 2**20
+"""A route's pair holds a whole term of each of its silos, so a larger model's go to the owners."""
+ROUTED_PART_SIZE, MAX_ROUTED_PART_COUNT = 6_250, 32
+"""Each of a silo's two connections has half of its link, so a part takes twice as long."""
 
 STOPPING_WORDS = 3
 """A checkpoint ends with the two words of the early stopping state and its decision."""
@@ -87,7 +91,8 @@ class SplitModel:
 
     worker_count sets the division into shards and parts; 0 means no division. Without
     prefers_fusing, the server layers run one by one if their plan allows it, as in the reference.
-    With has_large_parts, a job may have fewer shards and parts, on different owners.
+    With has_large_parts, a job may have fewer shards and parts, on different owners. With
+    has_many_silos, a silo's terms and sums may pass through the pair of its first route.
     """
 
     def __init__(
@@ -96,6 +101,7 @@ class SplitModel:
         worker_count: int = 1,
         prefers_fusing: bool = True,
         has_large_parts: bool = False,
+        has_many_silos: bool = False,
     ) -> None:
         self.worker_count = worker_count
         self.job = job
@@ -160,6 +166,8 @@ class SplitModel:
         # With clipping, the update waits for the silo sum, so they do not compete for a worker.
         has_large_parts &= 0 < self.silo_sum_size <= MAX_LARGE_SUM_SIZE and self.clipper is None
         self._has_large_parts = has_large_parts
+        parameter_count = self.silo.layout.size + self.server.layout.size
+        self.collects_on_routes = has_many_silos and parameter_count <= MAX_ROUTED_PARAMETER_COUNT
         min_size = MIN_LARGE_SHARD_SIZE if has_large_parts else min_size
         shard_count = self._count_parts(self.server.layout.size, min_size, MAX_SHARD_SIZE)
         self.shards = create_shards(self.server.plan.linears, self.fused, shard_count)
@@ -269,6 +277,8 @@ class SplitModel:
             elif name is Sum.SILO and kind != "setup":
                 step_part_size = max(STEP_PART_SIZE, -(-size // STEP_PART_COUNT))
                 count = self._count_silo_parts(size, step_part_size if kind == "step" else size)
+                if kind == "step" and self.collects_on_routes:
+                    count = min(-(-size // ROUTED_PART_SIZE), MAX_ROUTED_PART_COUNT)
                 if kind == "validation":  # One task needs all limbs, so the first part has them.
                     count = 1 if self.hides_logits else min(count, size // get_sums_size(self.job))
                 spans = split_evenly(size, count)
@@ -295,6 +305,12 @@ class SplitModel:
         span = slice(parts[-1].span.stop, parts[-1].span.stop + size)
         return [*parts, self._create_part(Sum.SILO, len(parts), span, self.owner_count - 1)]
 
+    def get_link_share(self, server_index: int) -> float:
+        """Return the fraction of a step's silo sum for which a server is the primary."""
+        parts = self.list_parts("step", Sum.SILO)
+        size = sum(part.size for part in parts if part.primary_index == server_index)
+        return size / max(1, self.silo_sum_size)
+
     def count_released_words(self, kind: str) -> int:
         return max((part.span.stop for part in self.list_released_parts(kind)), default=0)
 
@@ -312,7 +328,7 @@ class SplitModel:
     ) -> Topology:
         counts = self.job.training.batch_size, self.worker_count, self.owner_count
         tables = (tuple(map(tuple, table)) for table in (worker_weights, worker_machines))
-        return self._create_topology(tuple(table_sizes), *counts, *tables)
+        return self._create_topology(tuple(table_sizes), *counts, *tables, self.collects_on_routes)
 
     def get_owner_index(self, part_index: int) -> int:
         return part_index % self.owner_count

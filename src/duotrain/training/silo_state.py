@@ -137,7 +137,7 @@ class SiloState:
         self.metrics: dict[str, float] = {}
 
     def create_layout(
-        self, row_counts: Mapping[str, int], held_out_counts: Sequence[int], worker_count: int
+        self, row_counts: Mapping[str, int], held_out_counts: Sequence[int]
     ) -> RunLayout:
         """Set `split`, which the model file records. row_counts is in order of silo name."""
         job = self._model.job
@@ -146,7 +146,7 @@ class SiloState:
         if self.origin is not None and not self.model_refusal:
             self.model_refusal = find_roster_refusal(job, self.origin.seal, row_counts)
         table_sizes = list(row_counts.values())
-        layout = RunLayout(job, table_sizes, worker_count, self.split.segments, held_out_counts)
+        layout = RunLayout(job, table_sizes, self.split.segments, held_out_counts)
         self._training_row_count = layout.stream.training_row_count
         return layout
 

@@ -4,6 +4,7 @@ import asyncio
 import math
 from collections import deque
 from collections.abc import Container, Iterable
+from functools import partial
 from typing import Any, NamedTuple
 
 from duotrain.net.connection import Connection
@@ -20,13 +21,26 @@ MAX_SUM_BACKLOG_BYTES = 2**23
 It requests the others after their commits. A participant cannot, because it may have to square the
 sum for the clip factor, without which the step does not commit.
 """
+SUM_RATE_GAIN = 1.25
+"""The rate of a sum from both of a silo's collectors, relative to that of its downlink."""
 
 
 class ConnectedSilo(NamedTuple):
-    """attempt_ids holds the newest attempts for which this connection has carried a TermSeed."""
-
     silo_index: int
     attempt_ids: deque[bytes]
+    """The newest attempts for which this connection has carried a TermSeed."""
+    early_parts: dict[int, bytes]
+    """For each part index, the newest attempt whose part the silo got without its own term."""
+
+
+class SumRoute(NamedTuple):
+    """What this worker sends of one attempt's sum."""
+
+    recipients: Container[int] = ()
+    part_count: int = 1
+    """The parts per silo, which may leave in one burst."""
+    link_share: float | None = None
+    """Their share of the sum, if the silo's only other collector has the rest."""
 
 
 class WorkerLinks:
@@ -43,23 +57,19 @@ class WorkerLinks:
         }
         self.silos: dict[Connection, ConnectedSilo] = {}
         """In the order in which their newest terms arrived."""
-        self._other_group_silos: dict[bytes, Container[int]] = {}
-        self.sum_part_count = 1
-        """The parts of a step's sum per owner, which leave in one burst."""
+        self._sum_routes: dict[bytes, SumRoute] = {}
         self.part_timer = PartTimer()
 
     def add_silo(self, connection: Connection, silo_index: int) -> ConnectedSilo:
-        self.silos[connection] = silo = ConnectedSilo(silo_index, deque(maxlen=MAX_OPEN_MAILBOXES))
+        silo = ConnectedSilo(silo_index, deque(maxlen=MAX_OPEN_MAILBOXES), {})
+        self.silos[connection] = silo
         return silo
 
-    def set_other_group_silos(self, attempt_id: bytes, silo_indexes: Container[int]) -> None:
-        """Record the silos for which an attempt has other collectors than this worker.
-
-        The entry outlives the attempt, whose sum may arrive from a sibling after the commit.
-        """
-        self._other_group_silos[attempt_id] = silo_indexes
-        if len(self._other_group_silos) > MAX_OPEN_MAILBOXES:
-            del self._other_group_silos[next(iter(self._other_group_silos))]
+    def open_sum(self, attempt_id: bytes, route: SumRoute) -> None:
+        """The entry outlives the attempt, whose sum may arrive from a sibling after the commit."""
+        self._sum_routes[attempt_id] = route
+        if len(self._sum_routes) > MAX_OPEN_MAILBOXES:
+            del self._sum_routes[next(iter(self._sum_routes))]
 
     def record_term(self, connection: Connection) -> None:
         self.silos[connection] = self.silos.pop(connection)
@@ -70,52 +80,53 @@ class WorkerLinks:
             if index in self.siblings:
                 self.siblings[index].send(message, *arrays)
 
-    def find_participant(self, silo_index: int, attempt_id: bytes) -> Connection | None:
-        """Return the connection of the silo's replica that takes part in an attempt."""
+    def send_to_last_silo(self, silo_index: int, message: ReleasedPart, words: Words) -> None:
+        """Send a part to the silo's replica in the attempt, in place of the complete part."""
         for connection, silo in self.silos.items():
-            if silo.silo_index == silo_index and attempt_id in silo.attempt_ids:
-                return connection
-        return None
+            if silo.silo_index == silo_index and message.attempt_id in silo.attempt_ids:
+                silo.early_parts[message.part_index] = message.attempt_id
+                self._send_part(connection, silo_index, message, words)
+                return
 
-    def send_to_silos(
-        self, message: ReleasedPart | ReleaseSeed, *arrays: Words, skipped: Connection | None = None
-    ) -> None:
+    def send_to_silos(self, message: ReleasedPart | ReleaseSeed, *arrays: Words) -> None:
         """Send to the silos for which this worker collects. Those whose terms came last go first.
 
         The caller must not modify the payload afterwards.
         """
-        items = [
-            item
-            for item in reversed(self.silos.items())
-            if item[0].hello.receives_sums and item[0] is not skipped
-        ]
-        limit_bytes = MAX_SUM_BACKLOG_BYTES * self.sum_part_count
-        newest_silos = next(reversed(self._other_group_silos.values()), ())
-        other_group_silos = self._other_group_silos.get(message.attempt_id, newest_silos)
-        for connection, silo in items:
-            is_due = silo.silo_index not in other_group_silos and not message.is_validation
-            has_capacity = connection.queued_bytes < limit_bytes
-            if not ((is_due and has_capacity) or message.attempt_id in silo.attempt_ids):
+        route = self._get_sum_route(message.attempt_id)
+        for connection, silo in list(reversed(self.silos.items())):
+            is_due = silo.silo_index in route.recipients and not message.is_validation
+            is_due = is_due and connection.queued_bytes < MAX_SUM_BACKLOG_BYTES * route.part_count
+            if not (is_due or message.attempt_id in silo.attempt_ids):
                 continue
-            seconds = 0.0
-            if isinstance(message, ReleasedPart) and not message.is_validation:
-                seconds = self.part_timer.get_delay_seconds(silo.silo_index, message.part_index)
-            if seconds:
-                loop = asyncio.get_running_loop()
-                loop.call_later(seconds, send_to_silo, connection, message, *arrays)
-            else:
-                send_to_silo(connection, message, *arrays)
+            if not connection.hello.receives_sums:
+                continue
+            if isinstance(message, ReleaseSeed):
+                connection.send(message)
+            elif silo.early_parts.get(message.part_index) != message.attempt_id:
+                seconds = 0.0
+                if route.link_share is None and not message.is_validation:
+                    seconds = self.part_timer.get_delay_seconds(silo.silo_index, message.part_index)
+                send = partial(self._send_part, connection, silo.silo_index, message, *arrays)
+                if seconds:
+                    asyncio.get_running_loop().call_later(seconds, send)
+                else:
+                    send()
 
+    def _get_sum_route(self, attempt_id: bytes) -> SumRoute:
+        routes = self._sum_routes
+        return routes.get(attempt_id) or next(reversed(routes.values()), SumRoute())
 
-def send_to_silo(
-    connection: Connection, message: ReleasedPart | ReleaseSeed, *arrays: Words
-) -> None:
-    """A sum is a worker's only bulk data, so the rounds and the rows' results overtake it."""
-    if isinstance(message, ReleaseSeed):
-        connection.send(message)
-    else:
+    def _send_part(
+        self, connection: Connection, silo_index: int, message: ReleasedPart, *arrays: Words
+    ) -> None:
+        """A sum is a worker's only bulk data, so the rounds and the rows' results overtake it."""
+        share = self._get_sum_route(message.attempt_id).link_share
+        rate = math.inf  # Without a share, the silo's SumWindow paces the parts.
+        if share and not message.is_validation:
+            rate = SUM_RATE_GAIN * share * self.part_timer.get_rates(silo_index).download
+        connection.limit_rate(math.ceil(rate) if rate < math.inf else None)
         priority = get_sum_priority(message.step, message.part_index)
-        connection.limit_rate(None)  # The silo's SumWindow paces the parts.
         connection.send_bulk(message, *arrays, priority=priority)
 
 

@@ -24,15 +24,18 @@ class PartTimer:
     def set_rates(self, silo_index: int, rates: LinkRates) -> None:
         self._rates[silo_index] = rates
 
+    def get_rates(self, silo_index: int) -> LinkRates:
+        return self._rates.get(silo_index, LinkRates())
+
     def record_term(self, silo_index: int, part_index: int, offset_bytes: int) -> None:
         """offset_bytes is the size of the earlier parts, which the silo has uploaded first."""
-        upload_seconds = offset_bytes / self._rates.get(silo_index, LinkRates()).upload
+        upload_seconds = offset_bytes / self.get_rates(silo_index).upload
         self._start_time = max(self._start_time, asyncio.get_running_loop().time() - upload_seconds)
         self._offsets_bytes[part_index] = offset_bytes
 
     def get_delay_seconds(self, silo_index: int, part_index: int) -> float:
         """Return when the earlier parts will have passed the silo's downlink, or 0."""
-        rate = DOWNLOAD_GAIN * self._rates.get(silo_index, LinkRates()).download
+        rate = DOWNLOAD_GAIN * self.get_rates(silo_index).download
         due_time = self._start_time + self._offsets_bytes.get(part_index, 0) / rate
         seconds = min(due_time - asyncio.get_running_loop().time(), MAX_DELAY_SECONDS)
         return seconds if seconds >= MIN_DELAY_SECONDS else 0.0

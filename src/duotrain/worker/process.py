@@ -229,6 +229,8 @@ class Worker:
                 put(attempt_id, ("weights", row_index), (shard_index, payload))
             case data_messages.StoredShare(attempt_id):
                 put(attempt_id, "moved share", (message, payload))
+            case data_messages.ReleasedPart(attempt_id, _, part_index, lacks_own_term=True):
+                put(attempt_id, ("term", Sum.SILO, part_index), (None, payload))
             case data_messages.ReleasedPart():
                 self._links.send_to_silos(message, payload)
             case data_messages.ClipFactor(attempt_id):
@@ -342,9 +344,7 @@ class Worker:
                 self._coordinator.send(describe_failure(spec.id, error))
 
         self._round_trips.report_mean()
-        silo_parts = self._context.model.list_parts("step", Sum.SILO)
-        self._links.sum_part_count = -(-len(silo_parts) // self._context.model.owner_count)
-        self._links.set_other_group_silos(spec.id, task_plan.list_other_group_silos())
+        self._links.open_sum(spec.id, task_plan.get_sum_route())
         attempt = WorkerAttempt(task_plan, inputs or ShardValues(), base)
         if spec.kind in UPDATE_KINDS:
             self._cache.add_entry(spec.id, attempt.results)

@@ -8,7 +8,6 @@ from typing import Any
 
 import numpy as np
 
-from duotrain.net.connection import Connection
 from duotrain.protocol import data_messages
 from duotrain.protocol.messages import FinalizePlan
 from duotrain.protocol.sharing import derive_payload_seed, draw_term_pad
@@ -18,7 +17,6 @@ from duotrain.ring.types import Words
 from duotrain.ring.wire import check_payload_size
 from duotrain.system.concurrency import run_all
 from duotrain.training.model import SILO_TERM_SUMS, Sum, SumPart
-from duotrain.worker.links import send_to_silo
 from duotrain.worker.state_cache import ShardValues
 from duotrain.worker.task_plan import WorkerTaskPlan
 from duotrain.worker.term_archive import TermArchive
@@ -53,12 +51,11 @@ class Sums:
         self._may_finish = asyncio.Event()
         self._iteration_lock = asyncio.Lock()
         self._masks: dict[int, Words] = {}
-        self._last_silos: dict[int, Connection] = {}
         self._serves_last_silo = (
             task_plan.attempt.kind == "step"
             and task_plan.model.has_final_plans
             and not task_plan.is_plaintext
-            and len(task_plan.topology.groups) == 1
+            and len(task_plan.attempt.participants) > 1
         )
         create_future = asyncio.get_running_loop().create_future
         self._totals: dict[tuple[Sum, int], asyncio.Future[Words]] = defaultdict(create_future)
@@ -143,11 +140,8 @@ class Sums:
         header = self._create_header(part, lacks_own_term=False)
         is_summary = self._has_sub_bins and part.span.start < self._sizes[Sum.SILO]
         if is_summary or (attempt.kind == "step" and Sum.SILO in self._sizes):
-            collectors = task_plan.list_collectors(part.owner_index)
-            task_plan.links.send_to_siblings(collectors, header, masked)
-            task_plan.links.send_to_silos(
-                header, masked, skipped=self._last_silos.get(part.part_index)
-            )
+            task_plan.links.send_to_siblings(task_plan.list_collectors(), header, masked)
+            task_plan.links.send_to_silos(header, masked)
         task_plan.links.coordinator.send(header, masked)
 
     def _create_header(self, part: SumPart, lacks_own_term: bool) -> data_messages.ReleasedPart:
@@ -168,18 +162,49 @@ class Sums:
             self._masks[part.part_index] = mask
         return self._masks[part.part_index]
 
-    async def _serve_last_silo(self, part: SumPart, silo_indexes: set[int], total: Words) -> None:
-        """Add all terms but one, and send that sum to the silo whose term is missing.
+    async def _serve_last_collector(self, part: SumPart, total: Words) -> None:
+        """Add all collectors' subtotals. The last one gets the masked sum of the others ahead."""
+        task_plan, mailbox = self._task_plan, self._task_plan.mailbox
+        workers = task_plan.list_summing_workers(part)
+        await self._add_messages("partial sum", part, workers, total, remaining_count=1)
+        if workers:
+            masked = total + await self._get_mask(part)
+            if task_plan.worker_index in workers:
+                mailbox.put(("term", part.name, part.part_index), (None, masked))
+            header = self._create_header(part, lacks_own_term=True)
+            task_plan.links.send_to_siblings(workers, header, masked)
+        await self._add_messages("partial sum", part, workers, total)
+        await self._wait_for_own_iteration(part)
+        await self._finish_part(part, total)
+
+    async def _serve_last_silo(self, part: SumPart, silo_indexes: set[int]) -> None:
+        """Send the owner this collector's subtotal. If one silo's term is the last of the whole
+        part, that silo gets the masked sum of the others ahead.
 
         The silo could subtract its own term from the whole sum, so it learns nothing more.
         """
+        task_plan, key = self._task_plan, (part.name, part.part_index)
+        total, masked = np.zeros(part.size, np.int64), None
+        while silo_indexes:
+            for sender, words in await task_plan.mailbox.get_all(("term", *key)):
+                if sender is None:
+                    masked = check_payload_size(words, part.size)
+                else:
+                    self._add_message("term", part, silo_indexes, total, sender, words)
+            if masked is not None and len(silo_indexes) == 1:
+                header = self._create_header(part, lacks_own_term=True)
+                task_plan.links.send_to_last_silo(min(silo_indexes), header, masked + total)
+                masked = None
+        if task_plan.is_owner(part.owner_index):
+            task_plan.mailbox.put(("partial sum", *key), (task_plan.worker_index, total))
+        else:
+            self._send_subtotal(part, total)
+
+    def _send_subtotal(self, part: SumPart, total: Words) -> None:
         task_plan, attempt = self._task_plan, self._task_plan.attempt
-        await self._add_messages("term", part, silo_indexes, total, remaining_count=1)
-        if silo_indexes:
-            masked = total + await self._get_mask(part)
-            if connection := task_plan.links.find_participant(min(silo_indexes), attempt.id):
-                self._last_silos[part.part_index] = connection
-                send_to_silo(connection, self._create_header(part, lacks_own_term=True), masked)
+        header = data_messages.PartialSum(attempt.id, part.name, part.part_index)
+        packed = task_plan.model.get_ring(attempt.kind, part.name).pack(total)
+        task_plan.links.siblings[task_plan.owner_workers[part.owner_index]].send(header, packed)
 
     async def _receive_seeds(self) -> None:
         """A silo sends its seed once it is connected, so it then gets all that is sent to it."""
@@ -214,9 +239,12 @@ class Sums:
         if part.name is Sum.SILO:
             await self._wait_for_own_iteration(part)
         total = np.zeros(part.size, np.int64)
-        if task_plan.server_index == part.primary_index:
-            if part.name is Sum.SILO and self._serves_last_silo and len(silo_indexes) > 1:
-                await self._serve_last_silo(part, silo_indexes, total)
+        is_primary = task_plan.server_index == part.primary_index
+        if is_primary and part.name is Sum.SILO and self._serves_last_silo:
+            jobs = [self._serve_last_silo(part, silo_indexes)] if silo_indexes else []
+            await run_all([*jobs, self._serve_last_collector(part, total)] if is_owner else jobs)
+            return
+        if is_primary:
             await self._add_messages("term", part, silo_indexes, total)
         elif silo_indexes:
             await self._has_seeds.wait()
@@ -227,9 +255,7 @@ class Sums:
             await self._has_task_terms[part.name].wait()
             total += task_plan.model.take_part(part, self._task_totals[part.name])
         if not is_owner:
-            header = data_messages.PartialSum(attempt.id, part.name, part.part_index)
-            packed = ring.pack(total)
-            task_plan.links.siblings[task_plan.owner_workers[part.owner_index]].send(header, packed)
+            self._send_subtotal(part, total)
             return
         siblings = task_plan.list_summing_workers(part) - {task_plan.worker_index}
         await self._add_messages("partial sum", part, siblings, total)
@@ -253,23 +279,22 @@ class Sums:
         self, key: str, part: SumPart, senders: set[int], total: Words, remaining_count: int = 0
     ) -> None:
         """Remove each sender from senders, until at most remaining_count are left."""
-        ring = self._task_plan.model.get_ring(self._task_plan.attempt.kind, part.name)
-        mailbox_key = key, part.name, part.part_index
+        mailbox = self._task_plan.mailbox
         while len(senders) > remaining_count:
-            for sender, words in await self._task_plan.mailbox.get_all(mailbox_key):
-                senders.remove(sender)
-                if self._archive is not None and key == "term":
-                    self._archive.add_entry(mailbox_key, sender, words)
-                total += ring.unpack(words, total.shape)
-                if (
-                    key == "term"
-                    and part.name is Sum.SILO
-                    and self._task_plan.attempt.kind == "step"
-                ):
-                    offset_bytes = words.nbytes * part.span.start // part.size
-                    self._task_plan.links.part_timer.record_term(
-                        sender, part.part_index, offset_bytes
-                    )
+            for sender, words in await mailbox.get_all((key, part.name, part.part_index)):
+                self._add_message(key, part, senders, total, sender, words)
+
+    def _add_message(
+        self, key: str, part: SumPart, senders: set[int], total: Words, sender: int, words: Words
+    ) -> None:
+        task_plan, kind = self._task_plan, self._task_plan.attempt.kind
+        senders.remove(sender)
+        if self._archive is not None and key == "term":
+            self._archive.add_entry((key, part.name, part.part_index), sender, words)
+        total += task_plan.model.get_ring(kind, part.name).unpack(words, total.shape)
+        if key == "term" and part.name is Sum.SILO and kind == "step":
+            offset_bytes = words.nbytes * part.span.start // part.size
+            task_plan.links.part_timer.record_term(sender, part.part_index, offset_bytes)
 
     async def _finish_part(self, part: SumPart, total: Words) -> None:
         task_plan, attempt = self._task_plan, self._task_plan.attempt

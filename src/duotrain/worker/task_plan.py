@@ -1,6 +1,7 @@
 """What a worker derives from an assignment: its tasks, and who sends it which terms."""
 
 from collections import Counter
+from collections.abc import Container
 from typing import Any, NamedTuple
 
 from duotrain.mpc.lazy_array import evaluate_part
@@ -16,7 +17,7 @@ from duotrain.training.passes import ROW_KINDS
 from duotrain.training.placement.topology import EvenSpans, Pair, split_chunks, split_evenly
 from duotrain.training.programs import list_parameter_tasks, list_task_sums
 from duotrain.training.row_memory import plan_chunks
-from duotrain.worker.links import WorkerLinks
+from duotrain.worker.links import SumRoute, WorkerLinks
 from duotrain.worker.peer_outbox import PeerOutbox
 from duotrain.worker.task_turns import TaskTurns
 
@@ -62,15 +63,17 @@ class WorkerTaskPlan:
             for name in list_task_sums(self.model, attempt.kind, task):
                 self._term_workers[name].add(self.owner_workers[task.owner_index])
                 self.term_counts[name] += self.is_owner(task.owner_index)
-        self._group_index = 0
-        self.collected_owners: set[int] = set()
-        self.collected_silos: set[int] = set()
-        """The participants whose parts of collected_owners this worker collects."""
-        for group_index, collectors in enumerate(self.topology.groups):
-            if owners := {i for i, pair in enumerate(collectors) if self._is_member(pair)}:
-                groups = self.topology.group_indexes
-                self._group_index, self.collected_owners = group_index, owners
-                self.collected_silos = {i for i in attempt.participants if groups[i] == group_index}
+        self.collected_owners = set(filter(self.is_owner, range(self.model.owner_count)))
+        self.recipients: Container[int] = range(len(assignment.table_sizes))
+        """The silos whose parts of collected_owners this worker collects, and sends them."""
+        self._collectors: list[int] = []
+        """Each silo's collector at this server, unless those are the owners."""
+        if self.topology.collects_on_routes:
+            self._collectors = [pairs[0][self.server_index] for pairs in self.topology.routes]
+            self.recipients = {i for i, w in enumerate(self._collectors) if w == self.worker_index}
+            self.collected_owners = set(range(self.model.owner_count * bool(self.recipients)))
+        participants = attempt.participants if self.collected_owners else ()
+        self.collected_silos = {index for index in participants if index in self.recipients}
 
     def uses_worker(self, worker: NodeId) -> bool:
         """Return whether the worker may have tasks, or shards to send to its siblings."""
@@ -78,9 +81,12 @@ class WorkerTaskPlan:
         has_shards = is_sibling and worker.index in self.assignment.cached_owner_workers
         return has_shards or has_weight(self.attempt.worker_weights, worker)
 
-    def list_other_group_silos(self) -> set[int]:
-        indexes = self.topology.group_indexes if self.topology.groups[1:] else []
-        return {i for i, group_index in enumerate(indexes) if group_index != self._group_index}
+    def get_sum_route(self) -> SumRoute:
+        part_count = len(self.model.list_parts("step", Sum.SILO))
+        if self.topology.collects_on_routes:
+            share = self.model.get_link_share(self.server_index)
+            return SumRoute(self.recipients, part_count, share)
+        return SumRoute(self.recipients, -(-part_count // self.model.owner_count))
 
     def split_route(self, silo_index: int, row_count: int) -> EvenSpans:
         plan = self._chunk_plan
@@ -100,8 +106,9 @@ class WorkerTaskPlan:
             self._outboxes[peer_index] = PeerOutbox(self.attempt.id, self.get_peer(pair).send)
         return self._outboxes[peer_index]
 
-    def list_collectors(self, owner_index: int) -> list[int]:
-        return [group[owner_index][self.server_index] for group in self.topology.groups]
+    def list_collectors(self) -> set[int]:
+        """Return the workers that send a part to silos, unless only its owner does."""
+        return set(self._collectors)
 
     def list_term_silos(self, part: SumPart) -> set[int]:
         """Return the silos whose terms of a part this worker collects."""
@@ -113,9 +120,9 @@ class WorkerTaskPlan:
     def list_summing_workers(self, part: SumPart) -> set[int]:
         """Return the workers that have any term of a part."""
         contributors = list_contributors(self.model.job, self.attempt, part.name)
-        groups = set(map(self.topology.group_indexes.__getitem__, contributors))
-        collectors = self.list_collectors(part.owner_index)
-        return self._term_workers[part.name] | {collectors[index] for index in groups}
+        if self._collectors:
+            return self._term_workers[part.name].union(self._collectors[i] for i in contributors)
+        return self._term_workers[part.name] | {self.owner_workers[part.owner_index]}
 
     def _is_member(self, pair: Pair) -> bool:
         return pair[self.server_index] == self.worker_index

@@ -24,7 +24,7 @@ JOB = {"training": {"batch_size": 256, "steps": 40, "straggler_policy": "defer"}
 def test_step_with_two_earlier_deferred_plans_waits_for_the_late_bank(tmp_path, party_name):
     with start_run(create_workspace(tmp_path, ROW_COUNTS, JOB)) as run:
         run.advance_to(0)
-        layout = RunLayout(run.job, ROW_COUNTS, 1)
+        layout = RunLayout(run.job, ROW_COUNTS)
         with run.take_offline("orchestrator", party_name):
             plans = PlanHistory(run.get_state_directory(party_name))
             for late_silos in ({0}, {0, 1}):
@@ -46,7 +46,7 @@ def test_step_with_two_earlier_deferred_plans_waits_for_the_late_bank(tmp_path, 
 def replace_plans(run, party_name, debts, late_silos):
     directory = run.get_state_directory(party_name)
     (directory / PLANS_FILE_NAME).unlink()
-    layout, plans = RunLayout(run.job, ROW_COUNTS, 1), PlanHistory(directory)
+    layout, plans = RunLayout(run.job, ROW_COUNTS), PlanHistory(directory)
     counts = plans.choose_plan(layout, 3, debts, late_silos)
     assert plans.admit_plan(layout, 3, debts, counts)
     assert {index for index, count in enumerate(counts) if not count} == late_silos

@@ -59,7 +59,7 @@ class Interceptor:
         self.attempts: dict[bytes, messages.Attempt] = {}
         self._send, self.deliver_message = Connection.send, Connection.deliver_message
         self._intercept_method("send", self.handle_output)
-        Connection.send_bulk = lambda connection, *items, priority: connection.send(*items)
+        Connection.send_bulk = lambda connection, *items, **_: connection.send(*items)
         self._intercept_method("deliver_message", self.handle_input)
 
     def handle_output(self, connection: Connection, message: Any, *arrays) -> None:

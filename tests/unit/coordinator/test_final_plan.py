@@ -18,7 +18,7 @@ from duotrain.training.placement.run_layout import RunLayout
 from support.data_fixtures import create_job
 
 JOB = create_job(training={"batch_size": 256, "steps": 200, "straggler_policy": "defer"})
-LAYOUT = RunLayout(JOB, [4000, 3000, 2000, 2000, 1000], 1)
+LAYOUT = RunLayout(JOB, [4000, 3000, 2000, 2000, 1000])
 COUNTS = PlanHistory().choose_plan(LAYOUT, 7, [], {4})
 
 

@@ -13,7 +13,7 @@ from duotrain.coordinator.planning.membership import choose_workers
 from duotrain.net.liveness import SERVER_PING_LIMITS
 from duotrain.protocol.messages import LinkReport
 from duotrain.protocol.nodes import COORDINATORS, list_workers
-from duotrain.training.placement.topology import MAX_UNGROUPED_SILO_COUNT, Topology
+from duotrain.training.placement.topology import Topology
 
 WORKERS = list_workers(3)
 LINKS = [*itertools.permutations(WORKERS, 2), *((COORDINATORS[w.server_index], w) for w in WORKERS)]
@@ -76,8 +76,8 @@ def test_slow_machine_loses_work_while_another_is_lost():
     assert balancer.get_weights()[:2] == [4, 0]
 
 
-def test_no_group_of_collectors_has_a_worker_without_a_weight():
+def test_no_collector_is_a_worker_without_a_weight():
     weights = [[0, 4, 4, 4], [4, 4, 0, 4]]
-    topology = Topology([100] * (MAX_UNGROUPED_SILO_COUNT + 1), 4096, 4, 1, weights)
-    assert topology.groups == [[(1, 0)], [(2, 1)], [(3, 3)]]
-    assert set(topology.group_indexes) == {0, 1, 2}
+    topology = Topology([100] * 33, 4096, 4, 1, weights, collects_on_routes=True)
+    pairs = [topology.get_collectors(index)[0] for index in range(len(topology.routes))]
+    assert [*map(set, zip(*pairs, strict=True))] == [{1, 2, 3}, {0, 1, 3}]

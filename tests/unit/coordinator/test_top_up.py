@@ -11,7 +11,7 @@ from duotrain.training.placement.run_layout import RunLayout
 from support.data_fixtures import create_job
 
 JOB = create_job(training={"batch_size": 100, "steps": 200, "straggler_policy": "defer"})
-LAYOUT = RunLayout(JOB, list(range(2000, 1000, -100)), 1)
+LAYOUT = RunLayout(JOB, list(range(2000, 1000, -100)))
 BASE = Attempt(b"base", "step", 3, 2, [b"parent"], list(range(10)), [10] * 10, [], [0])
 TOP_UP = replace(
     BASE,
@@ -70,7 +70,7 @@ def list_storing_silos(layout, counts):
 )
 def test_helper_without_plans_needs_the_report_of_a_silo_that_stored_one(late_silos, end_index):
     job = create_job(training={"batch_size": 500, "steps": 200, "straggler_policy": "defer"})
-    layout = RunLayout(job, list(range(2400, 2160, -10)), 1)
+    layout = RunLayout(job, list(range(2400, 2160, -10)))
     counts = PlanHistory().choose_plan(layout, 1, [], late_silos)
     storing_silos = list_storing_silos(layout, counts)
     assert storing_silos == [index for index in range(end_index) if index not in late_silos]
@@ -83,4 +83,4 @@ def test_helper_without_plans_needs_the_report_of_a_silo_that_stored_one(late_si
 
 def test_every_silo_stores_its_plans_in_a_job_without_top_ups():
     job = replace(JOB, mode="plaintext")
-    assert list_storing_silos(RunLayout(job, [100] * 20, 1), [5] * 20) == list(range(20))
+    assert list_storing_silos(RunLayout(job, [100] * 20), [5] * 20) == list(range(20))

@@ -12,7 +12,7 @@ from duotrain.net.errors import ConnectionClosed, PeerRefused
 from duotrain.net.frames import FrameKind, encode_head
 from duotrain.net.sockets import get_arrival_time
 from duotrain.net.uplink.access_link import LinkRates, get_link_memory_bytes
-from duotrain.net.uplink.link_scheduler import MAX_LEAD_SECONDS
+from duotrain.net.uplink.link_scheduler import MAX_LEAD_SECONDS, STREAM_RATE_GAIN
 from unit.net.harness import Hello, Tensor, run_on_network, wait_until
 
 BYTES_PER_SECOND = 4e6
@@ -39,6 +39,38 @@ async def test_bulk_message_is_written_at_once_on_a_link_without_a_limit(network
     client.send_bulk(Tensor(1), WORDS, priority=9)
     client.send(Hello(2))
     assert [(await server.receive())[0].index for _ in range(2)] == [1, 2]
+
+
+@run_on_network
+async def test_share_of_a_burst_is_paced_by_the_kernel_until_the_next_bulk_message(network):
+    client, server = await network.create_pair()
+    link = network.endpoints["bank"].link
+    link.set_measured_rates(LinkRates(BYTES_PER_SECOND), BYTES_PER_SECOND)
+    start_time = time.monotonic()
+    client.send_bulk(Tensor(1), WORDS, priority=1, link_share=0.5)
+    rate = STREAM_RATE_GAIN * BYTES_PER_SECOND
+    assert client.stream.max_rate == pytest.approx(rate / 2, abs=1)
+    assert client.bytes_sent > WORDS.nbytes
+    assert link.get_free_time() >= start_time + WORDS.nbytes / rate
+    assert np.array_equal((await server.receive())[1], WORDS)
+    client.send_bulk(Tensor(2), WORDS, priority=2)
+    assert client.stream.max_rate is None
+
+
+@pytest.mark.parametrize("reason", ["upload limit", "earlier message", "long message", "no rate"])
+@run_on_network
+async def test_share_of_a_burst_is_not_paced_by_the_kernel(network, reason):
+    client, _ = await network.create_pair()
+    link = network.endpoints["bank"].link
+    rate = math.inf if reason == "no rate" else BYTES_PER_SECOND
+    link.set_measured_rates(LinkRates(rate), BYTES_PER_SECOND)
+    if reason == "upload limit":
+        link.limit_upload_rate(BYTES_PER_SECOND)
+    if reason == "earlier message":
+        client.send_bulk(Tensor(0), np.tile(WORDS, 40), priority=0)
+    words = np.tile(WORDS, 40) if reason == "long message" else WORDS
+    client.send_bulk(Tensor(1), words, priority=1, link_share=0.5)
+    assert client.stream.max_rate is None
 
 
 @run_on_network

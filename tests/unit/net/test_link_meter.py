@@ -12,7 +12,7 @@ import pytest
 
 from duotrain.net.uplink import link_meter
 from duotrain.net.uplink.access_link import AccessLink
-from duotrain.net.uplink.link_meter import LinkMeter, PathMeter
+from duotrain.net.uplink.link_meter import STEADY_SUSPENSION_SECONDS, LinkMeter, PathMeter
 from duotrain.net.uplink.link_scheduler import (
     MAX_LEAD_SECONDS,
     MIN_FRAGMENT_BYTES,
@@ -293,6 +293,31 @@ def test_estimate_rises_again_after_a_fall_to_10_mbit(monkeypatch):
         model.bytes_per_second = rate
         model.run_steps(step_count)
     assert model.link.get_pacing_rate() == model.link.rates.download == math.inf
+
+
+def test_steady_link_with_streams_is_seldom_measured(monkeypatch):
+    request_counts, durations = [], []
+    for has_streams in False, True:
+        model = ModelledLink(monkeypatch, SLOW_RATE, 0.08)
+        model._meter.has_streams = has_streams
+        durations.append(model.run_steps(60))
+        request_counts.append(model.request_count)
+        assert model.link.rates.upload == pytest.approx(SLOW_RATE, rel=0.1)
+    assert request_counts[1] < 0.5 * request_counts[0]
+    assert durations[1] < 1.01 * durations[0]
+
+
+def test_link_with_streams_still_follows_its_rate_and_drains_a_long_upload(monkeypatch):
+    model = ModelledLink(monkeypatch, 2 * SLOW_RATE)
+    model._meter.has_streams = True
+    for rate in 2 * SLOW_RATE, SLOW_RATE, 4 * SLOW_RATE:
+        model.bytes_per_second, end_time = rate, model.now + STEADY_SUSPENSION_SECONDS + 5
+        while model.now < end_time:
+            model.run_steps(1)
+        assert model.link.rates.upload == pytest.approx(rate, rel=0.1)
+    model.queue_samples.clear()
+    model.run_endless_upload(20)
+    assert max(model.queue_samples) < 0.07
 
 
 def test_estimate_follows_a_rate_that_falls_and_rises(monkeypatch):

@@ -22,7 +22,7 @@ STEP_COUNT = 24
 
 def create_layout(silo_count, policy="defer", row_count=2_000_000, step_count=200):
     training = {"batch_size": 4096, "steps": step_count, "straggler_policy": policy}
-    return RunLayout(create_job(training=training), divide_rows(silo_count, row_count).tolist(), 1)
+    return RunLayout(create_job(training=training), divide_rows(silo_count, row_count).tolist())
 
 
 class Link:

@@ -5,6 +5,7 @@ import contextlib
 import errno
 import gc
 import socket
+from unittest import mock
 
 import pytest
 
@@ -164,3 +165,21 @@ async def test_receive_buffer_grows_only_after_the_syn(network, monkeypatch):
     tcp_close_state = 7
     assert len(states) >= 4
     assert tcp_close_state not in states
+
+
+@pytest.mark.parametrize(
+    ("name", "allowed_names", "expected_names"),
+    [
+        (b"bbr", [b"reno", b"bbr"], [b"reno", b"bbr"]),
+        (b"bbr", [b"reno", b"cubic"], []),
+        (b"cubic", [b"reno", b"cubic", b"bbr"], []),
+    ],
+)
+def test_only_bbr_is_restarted_and_only_if_it_can_be_selected_again(
+    monkeypatch, name, allowed_names, expected_names
+):
+    monkeypatch.setattr(sockets, "_list_allowed_congestion_controls", lambda: allowed_names)
+    sock = mock.Mock()
+    sock.getsockopt.return_value = name.ljust(16, b"\0")
+    sockets.restart_bbr(sock)
+    assert [call.args[2] for call in sock.setsockopt.call_args_list] == expected_names

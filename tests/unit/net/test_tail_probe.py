@@ -38,7 +38,7 @@ class ManualLoop:
 @pytest.fixture
 def link(monkeypatch):
     """An enabled probe, whose stream has 100 unacknowledged bytes."""
-    loop, stream = ManualLoop(), mock.Mock(error=None)
+    loop, stream = ManualLoop(), mock.Mock(error=None, max_rate=None)
     monkeypatch.setattr(asyncio, "get_running_loop", lambda: loop)
     stream.sender.bytes_sent = 100
     stream.sender.count_unsent_bytes.return_value = 0

@@ -18,7 +18,7 @@ from duotrain.training.model import MAX_SILO_PART_SIZE, SplitModel
 from duotrain.training.placement.topology import CHUNK_ROW_COUNT, CHUNK_WINDOW
 from duotrain.training.row_memory import plan_chunks
 from duotrain.training.silo_rows.silo_data import Chunk
-from duotrain.worker.links import WorkerLinks
+from duotrain.worker.links import SumRoute, WorkerLinks
 from duotrain.worker.task_engine import TaskLink
 from simulation.runtime import SimulatedLoop
 from support.cluster_harness import create_workspace
@@ -150,15 +150,16 @@ def test_worker_task_waits_while_a_send_queue_is_full(receiver):
 def test_standby_gets_all_parts_of_a_large_sum_but_no_unbounded_backlog():
     links, connection = WorkerLinks(0, 1), StalledConnection()
     links.add_silo(connection, 0)
-    links.sum_part_count, part = 64, np.zeros(MAX_SILO_PART_SIZE, np.int64)
+    part_count, part = 64, np.zeros(MAX_SILO_PART_SIZE, np.int64)
+    links.open_sum(b"", SumRoute({0}, part_count))
     queued_byte_counts = []
 
     async def send_sums():
         for step in range(20):
-            for part_index in range(links.sum_part_count):
+            for part_index in range(part_count):
                 links.send_to_silos(ReleasedPart(b"", step, part_index), part)
             queued_byte_counts.append(connection.queued_bytes)
 
     run_simulated(send_sums())
-    assert queued_byte_counts[0] == links.sum_part_count * part.nbytes
+    assert queued_byte_counts[0] == part_count * part.nbytes
     assert queued_byte_counts[-1] < MAX_QUEUED_BYTES

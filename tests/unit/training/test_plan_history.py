@@ -13,7 +13,7 @@ from duotrain.training.placement.run_layout import RunLayout
 from support.data_fixtures import create_job
 
 JOB = create_job(training={"batch_size": 4096, "steps": 200, "straggler_policy": "defer"})
-LAYOUT = RunLayout(JOB, divide_rows(14, 2_000_000).tolist(), 1)
+LAYOUT = RunLayout(JOB, divide_rows(14, 2_000_000).tolist())
 
 
 def create_plan(*late_silos, step=1):
@@ -65,7 +65,7 @@ def test_deferral_waits_while_the_silos_without_a_report_could_fill_a_batch():
 
 
 def test_deferral_waits_while_the_silos_without_a_report_could_have_run_a_top_up():
-    layout = RunLayout(JOB, [1000] * 40, 1)
+    layout = RunLayout(JOB, [1000] * 40)
     counts = PlanHistory().choose_plan(layout, 1, [], {39})
     for absent_count, expected in (2, True), (3, False):
         reports = [SiloReport(index, [], True) for index in range(absent_count, 40)]
@@ -74,7 +74,7 @@ def test_deferral_waits_while_the_silos_without_a_report_could_have_run_a_top_up
 
 def test_second_pause_of_a_bank_with_one_row_also_defers_a_small_healthy_bank():
     """Otherwise the two plans would differ only in that bank and in the one that replaces it."""
-    layout, history = RunLayout(JOB, divide_rows(1000, 250_000).tolist(), 1), PlanHistory()
+    layout, history = RunLayout(JOB, divide_rows(1000, 250_000).tolist()), PlanHistory()
     first_counts = history.choose_plan(layout, 1, [], {20})
     assert history.admit_plan(layout, 1, [], first_counts)
     late_silos = {20, first_counts.index(1)}
@@ -88,7 +88,7 @@ def test_second_pause_of_a_bank_with_one_row_also_defers_a_small_healthy_bank():
 
 def test_plans_that_exchange_two_similar_banks_are_refused():
     """Either bank would subtract its own term from the difference and have the other's."""
-    layout, history = RunLayout(JOB, [4096 // 8] * 8, 1), PlanHistory()
+    layout, history = RunLayout(JOB, [4096 // 8] * 8), PlanHistory()
     plans = [plan_step(layout.stream, 1, layout.expand_debts([]), {i}).tolist() for i in (2, 3)]
     assert [history.admit_plan(layout, 1, [], plan) for plan in plans] == [True, False]
 
@@ -168,7 +168,7 @@ def test_plan_needs_a_write_until_one_that_includes_it_has_completed(tmp_path, m
 
 def test_plan_of_a_run_with_another_bank_count_is_ignored(tmp_path):
     """A restore in place can leave such a file."""
-    other_layout = RunLayout(LAYOUT.job, LAYOUT.table_sizes[:-1], 1)
+    other_layout = RunLayout(LAYOUT.job, LAYOUT.table_sizes[:-1])
     counts = PlanHistory().choose_plan(other_layout, 1, [], {0})
     assert counts[0] == 0
     assert PlanHistory(tmp_path).admit_plan(other_layout, 1, [], counts)

@@ -10,14 +10,15 @@ from hypothesis import strategies as st
 from duotrain.config.consortium import Address
 from duotrain.config.job_file import parse_job
 from duotrain.data.synthetic.profiles import PROFILES, format_job
+from duotrain.training.model import SplitModel
 from duotrain.training.placement.topology import (
     CHUNK_ROW_COUNT,
     FUSED_CHUNK_ROW_COUNT,
     LOCAL_CHUNK_ROW_COUNT,
     MAX_ROUTE_COUNT,
-    MAX_UNGROUPED_SILO_COUNT,
     Topology,
     choose_chunk_row_count,
+    choose_collector,
     choose_dealers,
     prefers_direct_reveals,
     split_chunks,
@@ -104,20 +105,38 @@ def test_equal_silos_load_the_workers_equally():
 @given(st.data(), table_sizes, batch_sizes, worker_counts)
 def test_each_silo_has_one_listed_collector_per_owner(data, sizes, batch_size, worker_count):
     owner_count = data.draw(st.integers(1, worker_count))
-    topology = Topology(sizes, batch_size, worker_count, owner_count)
-    workers = [pair[0] for group in topology.groups for pair in group]
-    assert workers == list(range(len(topology.groups) * owner_count))
-    assert len(workers) <= worker_count
-    assert all(first == second for group in topology.groups for first, second in group)
-    assert topology.groups[0] == topology.owners
-    assert len(topology.groups) == 1 or len(sizes) > MAX_UNGROUPED_SILO_COUNT
-    assert all(topology.get_collectors(index) in topology.groups for index in range(len(sizes)))
+    is_routed = data.draw(st.booleans())
+    topology = Topology(sizes, batch_size, worker_count, owner_count, collects_on_routes=is_routed)
+    assert topology.owners == [(index, index) for index in range(owner_count)]
+    for index, routes in enumerate(topology.routes):
+        expected = routes[:1] * owner_count if is_routed else topology.owners
+        assert topology.get_collectors(index) == expected
 
 
-def test_many_equal_silos_load_the_collector_groups_equally():
-    topology = Topology([1000] * 64, 4096, 8, 2)
-    collectors = Counter(topology.get_collectors(index)[1][0] for index in range(64))
-    assert collectors == dict.fromkeys([1, 3, 5, 7], 16)
+def test_many_equal_silos_load_the_collectors_and_their_paths_equally():
+    topology = Topology([1000] * 64, 4096, 8, 2, [[4] * 8] * 2, [list(range(8))] * 2, True)
+    pairs = [topology.get_collectors(index)[1] for index in range(64)]
+    assert sorted(pairs) == [(first, second) for first in range(8) for second in range(8)]
+
+
+@pytest.mark.parametrize(("width", "is_routed"), [(512, True), (4096, False)])
+def test_only_a_small_model_is_collected_on_routes(width, is_routed):
+    text = format_job("benchmark", PROFILES["benchmark"], 7, 100).replace("= 512", f"= {width}")
+    model = SplitModel(parse_job(text, "job"), 8, has_many_silos=True)
+    topology = model.get_topology([1000] * 64)
+    assert (len(set(topology.get_collectors(5))) == 1) == is_routed
+    assert model.get_link_share(0) + model.get_link_share(1) == pytest.approx(1)
+
+
+@pytest.mark.parametrize("weight", range(4))
+def test_lower_weight_moves_only_that_workers_silos(weight):
+    before, after = (
+        [choose_collector(ordinal, weights, shift=1) for ordinal in range(800)]
+        for weights in ([4, 4, 2, 4], [4, weight, 2, 4])
+    )
+    assert {old for old, new in zip(before, after, strict=True) if old != new} == {1}
+    expected_counts = [800 * item / (10 + weight) for item in (4, weight, 2, 4)]
+    assert [*map(after.count, range(4))] == pytest.approx(expected_counts, rel=0.15)
 
 
 def test_each_server_divides_its_work_by_its_own_weights():
@@ -173,6 +192,7 @@ def test_routes_spread_over_the_pairs_of_machines():
 def test_worker_with_weight_zero_gets_no_work_on_any_machines(data, sizes, batch_size, count):
     values = st.lists(st.integers(0, 4), min_size=count, max_size=count)
     weights = [data.draw(values.filter(any)) for _ in range(2)]
-    topology = Topology(sizes, batch_size, count, count, weights, [data.draw(values)] * 2)
-    for pairs in *topology.routes, *topology.groups:
+    machines, is_routed = [data.draw(values)] * 2, data.draw(st.booleans())
+    topology = Topology(sizes, batch_size, count, count, weights, machines, is_routed)
+    for pairs in *topology.routes, topology.owners:
         assert all(weights[0][first] and weights[1][second] for first, second in pairs)

@@ -8,7 +8,7 @@ import pytest
 
 from duotrain.net.uplink.access_link import LinkRates
 from duotrain.protocol.data_messages import ReleasedPart
-from duotrain.worker.links import WorkerLinks
+from duotrain.worker.links import SumRoute, WorkerLinks
 from duotrain.worker.part_timer import DOWNLOAD_GAIN, MAX_DELAY_SECONDS
 from simulation.runtime import SimulatedLoop
 
@@ -22,6 +22,7 @@ def measure_delays(terms, download_rate=SLOW_RATE):
 
     async def send_part():
         links, loop, times = WorkerLinks(0, 1), asyncio.get_running_loop(), {}
+        links.open_sum(b"", SumRoute({FAST, SLOW}))
         links.part_timer.set_rates(SLOW, LinkRates(SLOW_RATE, download_rate))
         for index in FAST, SLOW:
             connection = mock.Mock(queued_bytes=0)

@@ -7,7 +7,7 @@ from types import SimpleNamespace
 import numpy as np
 
 from duotrain.protocol.data_messages import ReleasedPart, TaskId
-from duotrain.worker.links import send_to_silo
+from duotrain.worker.links import WorkerLinks
 from duotrain.worker.task_engine import TaskLink
 from unit.net.harness import run_on_network
 
@@ -37,7 +37,9 @@ async def test_results_are_paced_until_the_sum_follows(network):
 
     unlimited_rate = get_pacing_rate()
     assert send_result(4_000_000) == 4_000_000
-    send_to_silo(connection, ReleasedPart(bytes(16), 1, 0), np.zeros(1, np.int64))
+    links, connection.hello = WorkerLinks(0, 1), SimpleNamespace(receives_sums=True)
+    links.add_silo(connection, 0).attempt_ids.append(bytes(16))
+    links.send_to_silos(ReleasedPart(bytes(16), 1, 0), np.zeros(1, np.int64))
     assert get_pacing_rate() == unlimited_rate
     assert send_result(4_000_000) == 4_000_000
     assert send_result(2**40) == send_result(None) == unlimited_rate

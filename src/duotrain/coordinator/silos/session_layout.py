@@ -23,8 +23,7 @@ class SessionLayout:
         job, consortium = options.job, options.consortium
         row_counts = {silo.name: size for silo, size in zip(consortium.silos, sizes, strict=True)}
         split = resolve_split(job, row_counts, hello.split_history)
-        worker_count = len(consortium.helper.workers)
-        self.layout = RunLayout(job, sizes, worker_count, split.segments, held_out_counts)
+        self.layout = RunLayout(job, sizes, split.segments, held_out_counts)
         self._model = options.create_model()
         self.rules = AttemptRules(self._model, self.layout)
         self.plan_deriver = PlanDeriver(self.layout)

@@ -38,6 +38,12 @@ MAX_MINIMUM_AGE_WINDOWS = 5
 """The clocks may have drifted since an older minimum."""
 SAMPLING_SECONDS, SUSPENSION_SECONDS = 0.4, 2.0
 """On a link without a queue, rounds run for the first time and then stop for the second."""
+STEADY_SECONDS, STEADY_SUSPENSION_SECONDS = 2.0, 7.0
+"""With `has_streams`, rounds also stop for the second time once the rates have been steady for the
+first. They are a third of a small silo's packets (journal/many-slow-banks.md)."""
+MAX_STEADY_RATIO = 1.2
+MAX_UNMEASURED_BURST_SECONDS = 0.4
+"""Only rounds drain the queue that a longer upload builds, so it ends their suspension."""
 MAX_IDLE_SECONDS = 0.08
 """Rounds continue this long after the last data, to show when the queues are empty."""
 MIN_BUSY_BYTES = 2**12
@@ -98,6 +104,8 @@ class LinkMeter:
     """Sets the rates of `link` in process 0. The other processes only count their bytes."""
 
     def __init__(self, link: AccessLink) -> None:
+        self.has_streams = False
+        """Whether most data is on two connections, where TCP itself follows a change of rate."""
         self._link = link
         self._paths: dict[PathMeter, None] = {}
         self._targets: list[PathMeter] = []
@@ -105,11 +113,13 @@ class LinkMeter:
         self._upload = RateEstimator(INITIAL_BYTES_PER_SECOND, UPLOAD_QUANTILE)
         self._download = RateEstimator(0.0, DOWNLOAD_QUANTILE)
         self._overloaded_download_rate = math.inf
+        self._steady_rates, self._steady_time = LinkRates(), math.inf
+        self._burst_time, self._resume_time = math.inf, -math.inf
         self._publish_rates()
         self._timer: asyncio.TimerHandle | None = None
         self._unmeasured_bytes = 0
         self._sent_bytes = self._total_bytes = self._round_time = self._busy_time = 0.0
-        self._completed_round_time = self._resume_time = -math.inf
+        self._completed_round_time = -math.inf
         self._sampled_seconds = 0.0
         self._upload_detector = UploadOverloadDetector()
         self._download_detector = DownloadOverloadDetector()
@@ -181,12 +191,22 @@ class LinkMeter:
         previous, counts = self._polled_byte_counts, link.get_byte_counts()
         self._polled_byte_counts = counts
         if not link.process_index:
+            self._detect_long_burst(now)
             self._detect_upload_overload(now, outputs)
             self._detect_download_overload(now, overdue_time, counts[1] - previous[1])
         byte_count = sum(counts) - sum(previous) + sum(item.backlog_bytes for item in outputs)
         is_busy = byte_count >= MIN_PROGRESS_BYTES or now < link.get_free_time() + POLL_SECONDS
         if is_busy or self._download_detector.has_backlog:
             self._schedule_poll()
+
+    def _detect_long_burst(self, now: float) -> None:
+        is_sending = now < self._link.get_free_time()
+        self._burst_time = min(self._burst_time, now) if is_sending else math.inf
+        if now - self._burst_time > MAX_UNMEASURED_BURST_SECONDS:
+            self._steady_time = now
+            if self._timer is None and now < self._resume_time:
+                self._resume_time, self._busy_time = -math.inf, now
+                self._run_round()
 
     def _detect_upload_overload(self, now: float, outputs: list[SendProgress]) -> None:
         detector, estimate = self._upload_detector, self._upload.bytes_per_second
@@ -267,6 +287,8 @@ class LinkMeter:
             self._sampled_seconds = 0.0
             if not self._upload.has_queue and self._overloaded_download_rate == math.inf:
                 self._resume_time = now + SUSPENSION_SECONDS
+            elif self.has_streams and now - self._steady_time >= STEADY_SECONDS:
+                self._resume_time = self._steady_time = now + STEADY_SUSPENSION_SECONDS
         busy_time = max(self._busy_time, self._overload_time + 2 * POLL_SECONDS)
         if self._resume_time <= now < busy_time + MAX_IDLE_SECONDS:
             self._timer = asyncio.get_running_loop().call_later(seconds, self._run_round)
@@ -309,4 +331,8 @@ class LinkMeter:
         min_rate = self._overloaded_download_rate if is_asymmetric else upload.bytes_per_second
         download.bytes_per_second = max(download.bytes_per_second, min_rate)
         rates = LinkRates(upload_rate, download.bytes_per_second)
-        self._link.set_measured_rates(rates, upload.get_pacing_rate())
+        now, pairs = time.monotonic(), zip(rates, self._steady_rates, strict=True)
+        if not all(max(pair) < MAX_STEADY_RATIO * min(pair) for pair in pairs):
+            self._steady_rates, self._steady_time = rates, now
+        may_drain = now >= self._resume_time  # Only a later round would end the draining.
+        self._link.set_measured_rates(rates, upload.get_pacing_rate(may_drain))

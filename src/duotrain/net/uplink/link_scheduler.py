@@ -20,6 +20,9 @@ MIN_LEAD_SECONDS, MAX_LEAD_SECONDS = 0.009, 0.014
 """The data that is written but has not left the link stays between these durations."""
 MIN_FRAGMENT_BYTES = 2**12
 TURN_POLL_SECONDS = 0.002
+STREAM_RATE_GAIN = 1.1
+MAX_STREAM_SECONDS = 0.4
+"""The most data that the kernel paces, without this process and its timers."""
 
 
 class LinkScheduler:
@@ -44,6 +47,25 @@ class LinkScheduler:
             return False
         self._link.count_sent_bytes(byte_count)
         return True
+
+    def admit_stream(self, priority: int, byte_count: int) -> float | None:
+        """Reserve the link for a message that the caller has the kernel pace, and return the rate.
+
+        Return None if the message must be queued: nothing can overtake it in the kernel, and TCP
+        may catch up beyond an operator's limit.
+        """
+        link, now = self._link, time.monotonic()
+        rate = STREAM_RATE_GAIN * link.rates.upload
+        if link.has_upload_limit or math.inf in (rate, link.get_pacing_rate()):
+            return None
+        with self._condition:
+            first = self._queue.find_first()
+            seconds = max(0.0, link.get_free_time() - now) + byte_count / rate
+            if seconds > MAX_STREAM_SECONDS or (first is not None and first.priority <= priority):
+                return None
+            link.reserve_time(now, byte_count / rate)
+            link.count_sent_bytes(byte_count)
+        return rate
 
     def add_message(
         self, channel: BulkChannel, message: Any, content: frames.Content, priority: int
@@ -102,7 +124,9 @@ class LinkScheduler:
                 has_turn = link.request_turn(now, entry.priority, entry.queue_time)
                 lead_seconds = max(0.0, link.get_free_time() - now)
                 if lead_seconds > MIN_LEAD_SECONDS:
-                    return min(lead_seconds - MIN_LEAD_SECONDS, MAX_LEAD_SECONDS)
+                    return min(
+                        lead_seconds - MIN_LEAD_SECONDS, max(MAX_LEAD_SECONDS, lead_seconds / 2)
+                    )
                 if not has_turn:
                     return TURN_POLL_SECONDS
                 word_count = int(rate * (MAX_LEAD_SECONDS - lead_seconds)) // WORD_BYTES

@@ -68,9 +68,10 @@ class RateEstimator:
         self._is_overloaded = False
         self._long_delay_count = 0
 
-    def get_pacing_rate(self) -> float:
+    def get_pacing_rate(self, may_drain: bool = True) -> float:
         """Return the bytes per second to send."""
-        return self.bytes_per_second * (DRAIN_GAIN if self._is_draining() else PACING_GAIN)
+        is_draining = may_drain and self._is_draining()
+        return self.bytes_per_second * (DRAIN_GAIN if is_draining else PACING_GAIN)
 
     def replace_estimate(self, bytes_per_second: float, now: float) -> None:
         """Discard all observations, because `bytes_per_second` was measured in another way."""

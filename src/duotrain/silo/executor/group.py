@@ -45,7 +45,7 @@ class ExecutorGroup:
         handle_sum: SumHandler,
     ) -> None:
         topology = model.get_topology(layout.table_sizes)
-        worker_indexes = layout.routes[settings.silo_index]
+        worker_indexes = [pair[0] for pair in topology.routes[settings.silo_index]]
         # With weights, any worker may get any work.
         any_indexes = list(range(model.worker_count)) * is_balanced(settings.consortium)
         offset = int(layout.table_offsets[settings.silo_index])

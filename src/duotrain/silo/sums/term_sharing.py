@@ -70,5 +70,7 @@ class TermSharing:
             words = words.copy()  # The next attempt overwrites the term.
         message = Contribution(attempt.id, part.name, part.part_index)
         priority = get_upload_priority(attempt.index, Stage.TERMS)
-        self.get_primary(part).send_bulk(message, words, priority=priority)
+        is_streamed = model.collects_on_routes and (attempt.kind, part.name) == ("step", Sum.SILO)
+        share = model.get_link_share(part.primary_index) if is_streamed else 0.0
+        self.get_primary(part).send_bulk(message, words, priority=priority, link_share=share)
         return words

@@ -1,6 +1,7 @@
 """What every party derives from the job and the silos' table sizes."""
 
 import functools
+from collections import Counter
 from collections.abc import Sequence
 
 import numpy as np
@@ -11,7 +12,7 @@ from duotrain.data.batching.batches import BatchStream
 from duotrain.data.batching.deferral import check_plan, plan_repayment
 from duotrain.errors import HaltError
 from duotrain.ring.types import Words
-from duotrain.training.placement.topology import Topology
+from duotrain.training.placement.topology import list_routes
 
 
 class RunLayout:
@@ -19,7 +20,6 @@ class RunLayout:
         self,
         job: Job,
         table_sizes: Sequence[int],
-        worker_count: int,
         segments: Sequence[Segment] = (),
         held_out_counts: Sequence[int] = (),
     ) -> None:
@@ -30,8 +30,8 @@ class RunLayout:
         self.held_out_counts = list(held_out_counts) or [0] * len(table_sizes)
         """The size of each silo's `Holdout`."""
         self.stream = BatchStream(job, np.subtract(table_sizes, self.held_out_counts), segments)
-        topology = Topology(table_sizes, job.training.batch_size, worker_count, owner_count=1)
-        self.routes = [[first for first, _ in pairs] for pairs in topology.routes]
+        counts = Counter(index for index, _ in list_routes(table_sizes, job.training.batch_size))
+        self.route_counts = list(counts.values())
 
     @functools.cached_property
     def silos_by_size(self) -> list[int]:
@@ -48,7 +48,7 @@ class RunLayout:
 
     def expand_debts(self, debts: Sequence[int]) -> Words:
         """Records and attempts leave debts empty when all are zero. The result is read-only."""
-        return _convert_debts(tuple(debts) or (0,) * len(self.routes))
+        return _convert_debts(tuple(debts) or (0,) * len(self.table_sizes))
 
     def get_base_counts(self, step: int, debts: Sequence[int]) -> list[int]:
         """Return the step's plan for when no silo is late."""

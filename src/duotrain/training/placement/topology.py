@@ -18,6 +18,8 @@ from duotrain.nn.pytorch.module_fingerprint import list_factories
 ROUTE_ROW_COUNT = 256
 MAX_ROUTE_COUNT = 16
 MAX_UNGROUPED_SILO_COUNT = 32
+COLLECTOR_LOAD_ROW_COUNT = 100
+"""The cost of one silo's terms and sums, in rows."""
 MAX_BALANCED_SILO_COUNT = 256
 """With worker weights, each of a silo's processes keeps a connection to every worker."""
 MIN_LARGE_PART_WORKER_COUNT = 7
@@ -34,6 +36,7 @@ PATH_LOAD_FACTOR = 0.5
 """The delay from a load on the same two machines, relative to that from one on the same worker."""
 COORDINATOR_LOAD_FRACTION = 0.25
 """The bytes between the two coordinators, relative to those of all row tasks."""
+_LCG_MULTIPLIER = 6364136223846793005
 
 
 Pair = tuple[int, int]
@@ -72,8 +75,11 @@ def prefers_large_parts(consortium: Consortium) -> bool:
     the cores (journal/host-messages.md). With many silos, the sums need all workers.
     """
     has_many_workers = len(consortium.helper.workers) >= MIN_LARGE_PART_WORKER_COUNT
-    has_few_silos = len(consortium.silos) <= MAX_UNGROUPED_SILO_COUNT
-    return consortium.single_host and has_many_workers and has_few_silos
+    return consortium.single_host and has_many_workers and not has_many_silos(consortium)
+
+
+def has_many_silos(consortium: Consortium) -> bool:
+    return len(consortium.silos) > MAX_UNGROUPED_SILO_COUNT
 
 
 def list_worker_machines(consortium: Consortium) -> list[list[int]]:
@@ -98,8 +104,7 @@ def choose_chunk_row_count(
 ) -> int:
     counts = list_chunk_row_counts(job)
     if is_remote(consortium) and not is_streamed:
-        is_short = is_fused and is_balanced(consortium)
-        is_short = is_short and len(consortium.silos) <= MAX_UNGROUPED_SILO_COUNT
+        is_short = is_fused and is_balanced(consortium) and not has_many_silos(consortium)
         return min(counts) if is_short else CHUNK_ROW_COUNT
     return max(counts)
 
@@ -124,17 +129,25 @@ class _WorkerLoads:
         self._machines = machines
         self._totals = {index: 0.0 for index, weight in enumerate(weights) if weight}
 
-    def assign_load(self, load: float, partners: Sequence[_Partner]) -> int:
-        """Add load to the worker that would finish it first, and return that worker's index."""
+    def assign_loads(
+        self, loads: Sequence[float], partners: Sequence[list[_Partner]], fixed: Mapping[int, int]
+    ) -> list[int]:
+        """Return a worker index per load. fixed has those of some loads. The largest go first."""
+        indexes = [0] * len(loads)
+        for i in sorted(range(len(loads)), key=lambda i: (i not in fixed, -loads[i])):
+            indexes[i] = fixed[i] if i in fixed else self._choose_worker(loads[i], partners[i])
+            self._totals[indexes[i]] += loads[i]
+            for partner in partners[i]:
+                self.path_loads[partner, self._machines[indexes[i]]] += loads[i]
+        return indexes
+
+    def _choose_worker(self, load: float, partners: Sequence[_Partner]) -> int:
+        """Return the index of the worker that would finish load first."""
         times = {i: (total + load) / self._weights[i] for i, total in self._totals.items()}
         for partner, index in itertools.product(partners, times):
             path_load = self.path_loads[partner, self._machines[index]]
             times[index] += PATH_LOAD_FACTOR * path_load / MAX_WORKER_WEIGHT
-        index = min(times, key=times.__getitem__)
-        self._totals[index] += load
-        for partner in partners:
-            self.path_loads[partner, self._machines[index]] += load
-        return index
+        return min(times, key=times.__getitem__)
 
 
 def assign_pairs(
@@ -142,33 +155,45 @@ def assign_pairs(
     weights: Sequence[Sequence[int]],
     machines: Sequence[Sequence[int]] = (),
     silo_indexes: Sequence[int] = (),
+    fixed: Sequence[Mapping[int, int]] = ({}, {}),
 ) -> list[Pair]:
-    """Return a pair per load, and place the largest loads first.
+    """Return a pair per load. fixed has, for each server, the worker indexes of some loads.
 
     A path between two machines can be slower than their links, as with one tunnel per peer. So with
     machines, loads also avoid the paths that carry other loads (journal/fixed-chain.md).
     """
     first, second = map(_WorkerLoads, weights, machines or [(), ()])
     second.path_loads[("orchestrator", 0), 0] = COORDINATOR_LOAD_FRACTION * sum(loads)
-    pairs = [(0, 0)] * len(loads)
-    for position in sorted(range(len(loads)), key=loads.__getitem__, reverse=True):
-        partners: list[_Partner] = []
-        if machines and silo_indexes:
-            partners.append(("silo", silo_indexes[position]))
-        index = first.assign_load(loads[position], partners)
-        if machines:
-            partners.append(("orchestrator", machines[0][index]))
-        pairs[position] = index, second.assign_load(loads[position], partners)
-    return pairs
+    partners: list[list[_Partner]] = [[] for _ in loads]
+    for items, silo_index in zip(partners, silo_indexes if machines else (), strict=False):
+        items.append(("silo", silo_index))
+    first_indexes = first.assign_loads(loads, partners, fixed[0])
+    for items, index in zip(partners, first_indexes if machines else (), strict=False):
+        items.append(("orchestrator", machines[0][index]))
+    return list(zip(first_indexes, second.assign_loads(loads, partners, fixed[1]), strict=True))
+
+
+def choose_collector(ordinal: int, weights: Sequence[int], shift: int) -> int:
+    """Return the worker for the first route of the silo with this ordinal by size.
+
+    Each silo has a fixed sequence of candidates, and a worker accepts a share of them in proportion
+    to its weight. So a change of one weight moves few silos to connections whose TCP windows are
+    still small. The first candidates take turns, and each round starts shift workers later.
+    """
+    round_index, state = ordinal // len(weights), ordinal
+    level, index = round_index % MAX_WORKER_WEIGHT, (ordinal + shift * round_index) % len(weights)
+    while level * max(weights) >= weights[index] * MAX_WORKER_WEIGHT:
+        state = (state * _LCG_MULTIPLIER + 2 * shift + 1) % 2**64
+        level, index = divmod((state >> 32) % (MAX_WORKER_WEIGHT * len(weights)), len(weights))
+    return index
 
 
 class Topology:
     """The pair of workers for each route, for each owner of shards and parts, and for each silo.
 
-    A silo sends each part of its terms to a collector, and gets that part of the sum from it. With
-    few silos, the collector is the part's owner. With many, and workers that own nothing, the
-    workers form groups of owner_count, and each group collects for some of the silos. weights and
-    machines are empty, or have a list for each server.
+    A silo sends each part of its terms to a collector, and gets that part of the sum from it. The
+    collector is the part's owner, or with collects_on_routes the pair of the silo's first route.
+    weights and machines are empty, or have a list for each server.
     """
 
     def __init__(
@@ -179,29 +204,31 @@ class Topology:
         owner_count: int,
         weights: Sequence[Sequence[int]] = (),
         machines: Sequence[Sequence[int]] = (),
+        collects_on_routes: bool = False,
     ) -> None:
         weights = weights or [[1] * worker_count] * 2
-        silo_indexes, loads = zip(*list_routes(table_sizes, batch_size), strict=True)
+        self.collects_on_routes = collects_on_routes
+        silo_indexes, loads = map(list, zip(*list_routes(table_sizes, batch_size), strict=True))
+        fixed: list[dict[int, int]] = [{}, {}]
+        if self.collects_on_routes:
+            positions = [i for i, s in enumerate(silo_indexes) if not i or silo_indexes[i - 1] != s]
+            positions.sort(key=loads.__getitem__, reverse=True)
+            for ordinal, position in enumerate(positions):
+                loads[position] += COLLECTOR_LOAD_ROW_COUNT
+                fixed[0][position] = choose_collector(ordinal, weights[0], shift=0)
+                # With several machines, the pairs spread over all paths between them.
+                fixed[1][position] = choose_collector(ordinal, weights[1], shift=bool(machines))
         self.routes: list[list[Pair]] = [[] for _ in table_sizes]
-        route_pairs = assign_pairs(loads, weights, machines, silo_indexes)
+        route_pairs = assign_pairs(loads, weights, machines, silo_indexes, fixed)
         for silo_index, pair in zip(silo_indexes, route_pairs, strict=True):
             self.routes[silo_index].append(pair)
         self.owners = assign_pairs([1.0] * owner_count, weights, machines)
-        self.groups = [self.owners]
-        """For each group, the collector of each owner's parts."""
-        if len(table_sizes) > MAX_UNGROUPED_SILO_COUNT:
-            spare_workers = [
-                [index for index, weight in enumerate(item) if weight and index not in owners]
-                for item, owners in zip(weights, zip(*self.owners, strict=True), strict=True)
-            ]
-            pairs = list(zip(*spare_workers, strict=False))
-            for start in range(0, len(pairs) - owner_count + 1, owner_count):
-                self.groups.append(pairs[start : start + owner_count])
-        groups = {pair[0]: index for index, group in enumerate(self.groups) for pair in group}
-        self.group_indexes = [groups.get(pairs[0][0], 0) for pairs in self.routes]
 
     def get_collectors(self, silo_index: int) -> list[Pair]:
-        return self.groups[self.group_indexes[silo_index]]
+        """Return the silo's collector of each owner's parts."""
+        if self.collects_on_routes:
+            return self.routes[silo_index][:1] * len(self.owners)
+        return self.owners
 
 
 @dataclass(frozen=True, slots=True)
