@@ -82,7 +82,8 @@ class Record(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
     tags: tuple[Fingerprint, Fingerprint] | None = None
     rewind_count: int = 0
     run_id: Name | None = None
-    sum_bit_count: Literal[0] = 0
+    sum_bit_count: Literal[0, 48, 49, 50, 51, 52, 53, 54, 55, 56, 57, 58, 59, 60] = 0
+    """Only release 0.3.0 wrote another value than 0."""
 
 
 class Term(msgspec.Struct, array_like=True, forbid_unknown_fields=True):

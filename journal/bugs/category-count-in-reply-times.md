@@ -1,6 +1,6 @@
 # A bank's reply time shows the number of categories
 
-**Status.** Fixed, also after the processor slows down. The code is not constant-time.
+**Status.** Open for a slowdown that the probe misses, and otherwise fixed.
 
 **Found by.** The review of sparse embeddings.
 
@@ -43,3 +43,8 @@ With the calibration under that load, overruns were at most 0.6% either way. The
 **Cost.** 0.17 ms per padded section, and 2% to 4% more padding at an unchanged load.
 
 **Test.** `test_reply_times_hide_the_categories_after_the_processor_slows_down`.
+
+## What remains
+
+The overruns above are still the leak, and neither a larger margin nor a decoder with a fixed number of passes has been tried. So it is an open bug, and no limit of the design.
+`test_reply_times_hide_the_categories_after_a_slowdown_that_the_probe_misses` slows only the decoding, and is expected to fail.

@@ -28,3 +28,5 @@ Waiting for the reporting replica's index instead would have accepted its emptie
 **Cost.** If the replica that has cleared starts over 10 s after another one, the parties must clear again. A coordinator writes the failure once more for each further reporter.
 
 **Test.** `test_replica_that_missed_a_failed_check_does_not_clear_it_for_its_bank`, and `test_replica_that_missed_a_failed_check_joins_beside_one_that_has_cleared_it`.
+
+That fix left [a gap at standbys](standby-forgets-reporting-banks.md), and [blocked a fetch of the model](cleared-check-blocks-fetch.md).

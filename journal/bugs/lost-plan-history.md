@@ -34,7 +34,7 @@ new field.
 **Cause.** A restored file looks current, so a report without plans proved nothing.
 
 **Fix.** Memory cannot be restored. A hello has the first and last step that its process served, and the report is complete only if that process served the previous step. That also excludes a
-spare replica. Other reports still rule plans out. A plan in the helper's file stays admissible, and after a crash the open step's plan is usually there.
+spare replica. Other reports still rule plans out. A plan that the helper and a bank have stored stays admissible, and after a crash the open step's plan is usually there.
 
 Allowing one plan that follows from the chain, such as the previous step's late banks, was rejected on paper. Every step would have to reserve one of its two plans for it, and a step with top-ups needs both.
 
@@ -42,7 +42,8 @@ Three cases remain, and docs/slow-banks.md states them. A helper without its fil
 A replica that served the previous step cannot know that another one took over in the open step. And the file of a single restarted bank still counts, which matters only with
 `min_contributing_silos = 1`: otherwise that bank's slow start would stop such a job after the helper's restart, as `test_replica_without_tables_is_left_out_after_a_restart` showed.
 
-**Cost.** If the helper reconnects and most banks have restarted, the first step waits for a late bank unless the helper has stored a plan without it.
+**Cost.** If the helper reconnects and most banks have restarted, the first step waits for a late bank unless a stored plan omits the same banks. With one of five banks down, a second one
+stopped 0.5 s before all other nodes. After the restart, 0.3.0 continued, and this release waited for the first bank. After a kill of all nodes at once, it continued too.
 
 **Test.** `tests/simulation/test_lost_plans.py::test_step_gets_no_third_deferred_plan_after_every_copy_is_lost`, which restores the files of real nodes. It replaces a unit test of that name, whose
 empty reports could not say that their banks had restarted. `tests/unit/coordinator/test_final_plan.py` has the rule.

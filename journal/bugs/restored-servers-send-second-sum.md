@@ -15,6 +15,10 @@ At first the plan was only in memory, so a second sum was still possible if thos
 - If the step had a deferred plan, each bank that stored it writes the final one to `unmasked-plan.v1`, in the background.
 - Otherwise a second plan is a new deferred one, which the helper [does not admit among restarted banks](lost-plan-history.md#restored-banks).
 
+A review found a third case: the helper had stored a deferred plan that was never announced, and the plan without late banks became final. No bank wrote it, so after their restart the helper admitted
+its stored plan, and the simulation showed a second sum. Without complete reports, the helper now admits a stored plan only if a bank reports it too.
+The test is `test_plan_that_only_the_helper_has_stored_does_not_follow_a_lost_final_plan`.
+
 If those banks lose that file too, or stop before they have the seeds and have written it, no party can tell the step from one whose deferred attempt was aborted. The plan without late banks must
 be allowed after such an abort, or a step could never finish. A write before `Done` does not help: it cannot say whether the plan became final, and banks that insist on different plans would deadlock.
 

@@ -7,7 +7,7 @@ from duotrain.coordinator.final_plan import FINAL_PLAN_FILE_NAME
 from duotrain.protocol.failures import PLAN_REFUSAL_REASON
 from duotrain.silo.sums.unmasked_plan import UNMASKED_PLAN_FILE_NAME
 from duotrain.storage.state_file import add_checksum
-from duotrain.training.placement.plan_history import PLANS_FILE_NAME
+from duotrain.training.placement.plan_history import PLANS_FILE_NAME, PlanHistory
 from simulation.deferral_schedules import wait_for_uncommitted_sum
 from simulation.mutants import FORGET_UNMASKED_PLAN
 from simulation.scenario import SERVER_NAMES
@@ -15,7 +15,7 @@ from simulation.scripted import ViolationError, start_run
 from support.mutation import apply_edits
 
 
-def lose_final_plan(has_bank_restarts):
+def lose_final_plan(has_bank_restarts, edit_disks=lambda run: None):
     """The checker refuses a second sum of the step."""
     with start_run(straggler_policy="defer", step_count=60) as run:
         wait_for_uncommitted_sum(run)
@@ -24,6 +24,7 @@ def lose_final_plan(has_bank_restarts):
             run.world.crash_node(run.nodes[name], is_power_loss=True)
             run.nodes[name].image.write_file(FINAL_PLAN_FILE_NAME, b"")
             run.cut_link(f"{name}/worker-0", "bank-000.0", is_reset=True)
+        edit_disks(run)
         for node in run.world.silos if has_bank_restarts else ():
             run.restart_node(node.name)
         run.run_for(30)
@@ -38,6 +39,24 @@ def test_banks_keep_the_final_plan_that_both_servers_have_lost():
 
 def test_restarted_banks_keep_the_final_plan_that_both_servers_have_lost():
     lose_final_plan(has_bank_restarts=True)
+
+
+def test_plan_that_only_the_helper_has_stored_does_not_follow_a_lost_final_plan(monkeypatch):
+    """The helper had accepted it, but the orchestrator failed before its announcement."""
+    admit_plan, layouts = PlanHistory.admit_plan, []
+
+    def record_layout(history, layout, *arguments):
+        layouts.append(layout)
+        return admit_plan(history, layout, *arguments)
+
+    def store_deferred_plan(run):
+        counts = PlanHistory().choose_plan(layouts[0], run.step + 1, [], [0])
+        assert not counts[0]
+        content = add_checksum(msgspec.msgpack.encode([(run.step + 1, [], counts)]))
+        run.nodes["helper"].image.write_file(PLANS_FILE_NAME, content)
+
+    monkeypatch.setattr(PlanHistory, "admit_plan", record_layout)
+    lose_final_plan(has_bank_restarts=True, edit_disks=store_deferred_plan)
 
 
 def test_restarted_banks_keep_a_deferred_final_plan_after_the_late_bank_returns():

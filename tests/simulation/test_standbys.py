@@ -9,6 +9,7 @@ from duotrain.commit.record import compute_record_hash
 from duotrain.protocol.messages import FailedCheck, SiloHello
 from duotrain.protocol.standby_messages import CoordinatorRole, ReplicaHello
 from duotrain.runtime.failed_checks import FAILED_CHECK_FILE_NAME
+from duotrain.storage.state_file import remove_checksum
 from duotrain.training.placement.plan_history import PlanHistory
 from simulation.disk_image import DiskImage
 from simulation.faults import FaultInjector
@@ -442,6 +443,27 @@ def test_failed_range_check_ends_the_standbys_and_stays_in_their_directories():
         for node in run.world.coordinators:
             assert "clear-failure" in errors[node.name]
             assert node.image.read_durable_file(FAILED_CHECK_FILE_NAME), node.name
+
+
+def test_standby_stores_every_bank_that_reported_a_failed_range_check():
+    """After a clearing and a takeover, only these names make it wait for the banks' clearing."""
+    with start_run() as run:
+        begin_training(run)
+        errors = run.record_exits()
+        failure = FailedCheck(len(run.world.checker.reported_records) + 5, "a weight is too large")
+
+        def report_failure(silo):
+            for connection in list(silo.connections):
+                if isinstance(connection.peer.hello, SiloHello):
+                    connection.send(failure)
+
+        for node in run.world.silos[:2]:
+            node.process.call_soon(lambda silo=node.process: report_failure(silo))
+        run.wait_until(lambda: errors.keys() == run.nodes.keys())
+        for node in run.world.coordinators:
+            content = node.image.read_durable_file(FAILED_CHECK_FILE_NAME)
+            _, first_name, _, later_names = msgspec.msgpack.decode(remove_checksum(content))
+            assert {first_name, *later_names} >= {"bank-000", "bank-001"}, node.name
 
 
 def run_random_faults(seed):

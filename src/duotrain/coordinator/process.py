@@ -176,7 +176,9 @@ class Coordinator:
 
     def adopt_outcome(self, outcome: RunOutcome) -> None:
         if outcome.failed_check is not None:
-            self._node.range_checks.record_failure(*outcome.failed_check)
+            failure, reporter_names = outcome.failed_check
+            for name in reporter_names:
+                self._node.range_checks.record_failure(failure, name)
 
     async def serve_run(self) -> None:
         """Return when the coordinator may exit."""

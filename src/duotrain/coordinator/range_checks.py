@@ -45,7 +45,7 @@ class RangeChecks:
     def record_failure(self, failure: FailedCheck, reporter_name: str) -> None:
         if self.file.record_failure(failure, reporter_name):
             self._peer.send(failure)
-            self._changes.notify()
+        self._changes.notify()  # A standby also gets each further reporter_name.
 
     def handle_result(self, silo: Connection, result: ChecksPassed | FailedCheck) -> None:
         if isinstance(result, ChecksPassed):

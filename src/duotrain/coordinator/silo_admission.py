@@ -115,15 +115,20 @@ class SiloAdmission:
         return failure if is_in_roster(setup, silo.peer_name, hello.table_digest) else None
 
     async def _require_clearing(self, silo: Connection, failure: messages.FailedCheck) -> None:
-        """The failure applies again unless some replica of the silo's bank has cleared it."""
+        """The failure applies again unless some replica of the silo's bank has cleared it.
+
+        A session in which the run has ended opens no attempt, so any replica may fetch the model.
+        """
         changes, name = self._node.changes, silo.peer_name
+
+        def is_admissible() -> bool:
+            return name in self._cleared_names or self._node.shutdown.has_ended
+
         if silo.hello.cleared_check_index >= failure.index:
             self._cleared_names.add(name)
             changes.notify()
-        await changes.wait_with_timeout(
-            lambda: name in self._cleared_names, CLEARED_REPLICA_TIMEOUT_SECONDS
-        )
-        if name not in self._cleared_names and not silo.is_closed:
+        await changes.wait_with_timeout(is_admissible, CLEARED_REPLICA_TIMEOUT_SECONDS)
+        if not is_admissible() and not silo.is_closed:
             silo.send(messages.UnclearedCheck(failure.index))
             self._node.range_checks.handle_result(silo, failure)
 

@@ -115,7 +115,8 @@ class ChainComparison(BaseMessage, frozen=True):
 class RunOutcome(msgspec.Struct, frozen=True):
     """The state beside the chain that a server's next active coordinator needs."""
 
-    failed_check: tuple[FailedCheck, str] | None = None
+    failed_check: tuple[FailedCheck, tuple[str, ...]] | None = None
+    """With the name of each party that reported it."""
     run_end: RunEnded | None = None
 
 

@@ -150,11 +150,11 @@ class FailedCheckFile:
             return None
         return cleared.failure if reporter_name in _list_reporters(cleared) else None
 
-    def find_own_failure(self) -> tuple[FailedCheck, str] | None:
-        """Return the failure and its reporter, unless the file has turned out as another run's."""
+    def find_own_failure(self) -> tuple[FailedCheck, tuple[str, ...]] | None:
+        """Return the failure and its reporters, unless the file has turned out as another run's."""
         if self.failure is None or self._run_id.differs_from(self._get_run_id()):
             return None
-        return self.failure, self._reporter_name
+        return self.failure, (self._reporter_name, *self._later_reporter_names)
 
     def describe_failure(self) -> str:
         return quote_claim(self._reporter_name, self.failure.reason) if self.failure else ""

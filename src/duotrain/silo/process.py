@@ -180,11 +180,12 @@ class Silo:
         loops: list[Awaitable[VersionChange | None]] = [
             run_sessions(),
             computation.run_executors(),
-            computation.unmasked_plan.write_plans(self._sync_pool),
             self._end_run(inputs, is_finished),
             sync_heads(heads, options.state_directory, node.changes, self._sync_pool),
             retry_write_periodically(node.monitor, node.write_changes),
         ]
+        if node.model.finalizes_plans:  # A step waits for the deferred plans in `_sync_pool`.
+            loops.append(computation.unmasked_plan.write_plans(create_thread_pool(1, "final-plan")))
         if is_fallback and heads.head is None:
             loops.append(exit_gate.limit_fallback(VersionChange(SETUP_VERSION)))
         elif setup_refusal and options.job.setup_version == SETUP_VERSION:

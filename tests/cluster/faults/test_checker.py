@@ -486,6 +486,14 @@ def test_every_check_has_a_corruption():
     assert {check for check, _, _ in CORRUPTIONS} == set(checks.CHECKS)
 
 
+@pytest.mark.parametrize("sum_bit_count", [48, 53, 60])
+def test_formats_accept_a_narrow_step_of_release_0_3_0(sum_bit_count):
+    digest = bytes(32)
+    fields = [digest, 1, "step", 1, b"", digest, {}, [b"", b""], [1], [], [], 0, None, 0, None]
+    record = msgspec.convert([*fields, sum_bit_count], formats.Record)
+    assert record.sum_bit_count == sum_bit_count
+
+
 def test_record_resumes_after_an_incomplete_line(tmp_path):
     writer = RecordWriter(tmp_path, "host")
     writer.append_entry("first")

@@ -1,5 +1,6 @@
 """The helper and the silos limit a step's plans themselves, also after their restart."""
 
+import os
 import shutil
 
 import pytest
@@ -41,6 +42,16 @@ def test_step_with_two_earlier_deferred_plans_waits_for_the_late_bank(tmp_path, 
             assert run.get_reported_step() == 1
         run.finish_and_verify()
         assert run.read_chain().entries[2].record.debts == ()
+
+
+def test_deferred_steps_do_not_wait_for_the_write_of_a_final_plan(tmp_path):
+    """Opening a FIFO without a reader blocks. With two banks down, the steps need bank-000."""
+    with start_run(create_workspace(tmp_path, ROW_COUNTS, JOB)) as run:
+        run.advance_to(1)
+        os.mkfifo(run.get_state_directory("bank-000") / UNMASKED_PLAN_FILE_NAME)
+        run.stop_nodes("bank-003", "bank-004")
+        run.advance_to(8)
+        assert run.read_chain().entries[-1].record.row_counts[0]
 
 
 def replace_plans(run, party_name, debts, late_silos):

@@ -1,5 +1,6 @@
 """After the servers have cleared a failed range check, a deferred bank can still hold it."""
 
+import shutil
 from unittest import mock
 
 import pytest
@@ -7,7 +8,11 @@ import pytest
 from duotrain.commit.record import SERVER_NAMES
 from duotrain.monitoring.status_files import read_node_status
 from duotrain.protocol.messages import FailedCheck
-from duotrain.runtime.failed_checks import FailedCheckFile, clear_failed_check
+from duotrain.runtime.failed_checks import (
+    FAILED_CHECK_FILE_NAME,
+    FailedCheckFile,
+    clear_failed_check,
+)
 from support.cluster_harness import create_workspace
 from support.fault_injection.runner import start_run
 
@@ -98,3 +103,18 @@ def test_replica_that_missed_a_failed_check_joins_beside_one_that_has_cleared_it
 
         run.wait_until(has_applied_next_step, "the next step at replica 1")
         assert not run.read_events(replica_name, "failed_check")
+
+
+def test_emptied_reporter_fetches_the_model_that_was_released_after_a_clearing(tmp_path):
+    with start_run(create_workspace(tmp_path, (400, 200))) as run:
+        head, bank_name = restart_after_the_servers_clearing(run)
+        run.stop_nodes(*run.nodes)
+        assert clear_failed_check(run.get_state_directory(bank_name))
+        run.nodes["orchestrator"].flags["steps"] = head.step
+        run.start_nodes(*run.nodes)
+        result = run.finish()
+        shutil.rmtree(run.get_state_directory(bank_name))
+        run.start_nodes(*run.nodes)
+        assert run.finish() == result
+        for name in *SERVER_NAMES, bank_name:
+            assert not (run.get_state_directory(name) / FAILED_CHECK_FILE_NAME).exists()

@@ -153,7 +153,7 @@ def test_step_costs_do_not_grow_with_the_table(tmp_path):
     assert peaks[1] < 1.1 * peaks[0]
 
 
-def measure_reply_times(tmp_path, monkeypatch, slowdown_factor=1):
+def measure_reply_times(tmp_path, monkeypatch, slowdown_factor=1, slows_only_decoding=False):
     """Processor time advances by the number of decoded, updated and encoded elements.
 
     slowdown_factor applies from step 2 on. Return the durations for three category counts.
@@ -166,7 +166,8 @@ def measure_reply_times(tmp_path, monkeypatch, slowdown_factor=1):
     def charge_elements(owner, name, count_elements):
         def call_function(*arguments):
             result = function(*arguments)
-            advance_clock(clock.factor * count_elements(arguments, result))
+            factor = 1 if slows_only_decoding and owner is not model.silo else clock.factor
+            advance_clock(factor * count_elements(arguments, result))
             return result
 
         function = getattr(owner, name)
@@ -209,6 +210,16 @@ def test_reply_times_do_not_depend_on_the_number_of_categories(tmp_path, monkeyp
 
 def test_reply_times_hide_the_categories_after_the_processor_slows_down(tmp_path, monkeypatch):
     durations = measure_reply_times(tmp_path, monkeypatch, slowdown_factor=2)
+    assert durations[0] == durations[1] == durations[2]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the probe times only the optimizer")
+def test_reply_times_hide_the_categories_after_a_slowdown_that_the_probe_misses(
+    tmp_path, monkeypatch
+):
+    durations = measure_reply_times(
+        tmp_path, monkeypatch, slowdown_factor=2, slows_only_decoding=True
+    )
     assert durations[0] == durations[1] == durations[2]
 
 

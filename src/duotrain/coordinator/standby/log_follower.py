@@ -77,7 +77,9 @@ class LogFollower:
     def adopt_outcome(self, outcome: standby.RunOutcome) -> None:
         """As at the active coordinator, the helper stores only a final end."""
         if outcome.failed_check is not None:
-            self._failed_checks.record_failure(*outcome.failed_check)
+            failure, reporter_names = outcome.failed_check
+            for name in reporter_names:
+                self._failed_checks.record_failure(failure, name)
         if (run_end := outcome.run_end) and run_end.record_hash == self._ledger.head_hash:
             self._run_end = run_end
             if run_end.is_final or self._is_orchestrator:

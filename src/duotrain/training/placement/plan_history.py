@@ -138,7 +138,8 @@ class PlanHistory:
         reported, is_complete = _list_reported_plans(layout, step, debts, reports)
         if counts in self._list_plans(step, debts):
             # A restore in place can leave another run's file, which never saw the reported plans.
-            return _can_add_plan(layout, counts, reported)
+            # Only a silo that has stored a deferred plan still knows the final one after a restart.
+            return (is_complete or counts in reported) and _can_add_plan(layout, counts, reported)
         if not is_complete or not self.is_admissible(layout, step, debts, counts, reported):
             return False
         entries = [*self._entries, _Entry(step, list(debts), counts, self._get_setup_hash())]
