@@ -8,6 +8,6 @@
 
 **Cause.** With the removal of narrow sums, the checker's record type allowed only a `sum_bit_count` of 0.
 
-**Fix.** It allows the values of docs/storage.md again. A new run's narrow payload still fails the test of uniformity.
+**Fix.** It allows the values of docs/storage.md again.
 
 **Test.** `tests/cluster/faults/test_checker.py::test_formats_accept_a_narrow_step_of_release_0_3_0`
