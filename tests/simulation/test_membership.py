@@ -234,3 +234,12 @@ def test_mutant_is_detected(name):
         test_lost_workers_cost_one_short_gap_and_rejoin_without_an_abort(
             "one host", "reset", [WORKER]
         )
+
+
+@pytest.mark.parametrize("policy", ["wait", "defer"])
+def test_owner_that_collects_for_no_bank_finishes_its_parts(policy):
+    """With more workers than banks, the last worker is on no bank's first route."""
+    fields = SHARDED | {"worker_count": 4, "has_collector_groups": True, "model": "deep"}
+    with start_run(**fields, straggler_policy=policy) as run:
+        run.advance_by(12)
+        assert run.list_aborts() == []

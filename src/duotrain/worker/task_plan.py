@@ -71,7 +71,8 @@ class WorkerTaskPlan:
         if self.topology.collects_on_routes:
             self._collectors = [pairs[0][self.server_index] for pairs in self.topology.routes]
             self.recipients = {i for i, w in enumerate(self._collectors) if w == self.worker_index}
-            self.collected_owners = set(range(self.model.owner_count * bool(self.recipients)))
+            if self.recipients:  # An owner without any still finishes its own parts.
+                self.collected_owners = set(range(self.model.owner_count))
         participants = attempt.participants if self.collected_owners else ()
         self.collected_silos = {index for index in participants if index in self.recipients}
 

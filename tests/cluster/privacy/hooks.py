@@ -12,6 +12,7 @@ import os
 import re
 import sys
 import time
+from collections import defaultdict
 from pathlib import Path
 from typing import Any
 
@@ -24,10 +25,12 @@ from duotrain.coordinator.load_balancer import SiloBalancer, WorkerBalancer
 from duotrain.coordinator.orchestration.proposals import ProposalBuilder
 from duotrain.net.connection import Connection
 from duotrain.protocol import sharing
+from duotrain.protocol.data_messages import ReleasedPart
 from duotrain.ring.prg import Seed, Stream
 from duotrain.silo.attempt import SiloAttempt
 from duotrain.silo.executor import attempt as executor_attempt
 from duotrain.training import model
+from duotrain.training.placement import topology
 from support.deployment_branches import list_branch_wrappers
 from support.fault_injection.hooks import wrap_function
 from support.fault_injection.planted_bugs import assume_slow_links
@@ -42,6 +45,7 @@ PROGRESS_FILE_NAME = "progress"
 STEP_LIMIT_FILE_NAME = "step-limit"
 LENGTH_BYTES = 4
 EXCEPTION_MARKER = "protected-exception-text"
+LAST_SILO_NAME, MAX_HOLD_SECONDS = "bank-001", 5.0
 _ZERO_SUFFIX = b"zeroed!!"
 
 
@@ -305,7 +309,43 @@ def _limit_steps(recorder: Recorder) -> None:
         await original(silo_attempt, orchestrator)
 
 
+def _collect_on_routes(recorder: Recorder) -> None:
+    """A few silos take the data path of many, and a small step sum has several parts."""
+    topology.MAX_UNGROUPED_SILO_COUNT, model.ROUTED_PART_SIZE = 1, 16
+
+
+def _hold_last_term(recorder: Recorder) -> None:
+    """LAST_SILO_NAME sends each part of a step's term after it has the others' sum.
+
+    A collector omits that sum if the silo's TermSeed is late, so the wait has a timeout.
+    """
+    if recorder.party != LAST_SILO_NAME:
+        return
+    early_parts, tasks = defaultdict(asyncio.Event), []
+
+    @wrap_function(Connection, "deliver_message")
+    def deliver_message(original, connection, message, payload):
+        original(connection, message, payload)
+        if isinstance(message, ReleasedPart) and message.lacks_own_term:
+            early_parts[message.attempt_id, message.part_index].set()
+
+    @wrap_function(Connection, "send_bulk")
+    def send_bulk(original, connection, message, *arrays, **options):
+        async def send_part() -> None:
+            event = early_parts[message.attempt_id, message.part_index]
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(event.wait(), MAX_HOLD_SECONDS)
+            original(connection, message, *arrays, **options)
+
+        if options.get("link_share"):
+            tasks.append(asyncio.create_task(send_part()))
+        else:
+            original(connection, message, *arrays, **options)
+
+
 MODIFICATIONS = {
+    "collect_on_routes": _collect_on_routes,
+    "hold_last_term": _hold_last_term,
     "limit_steps": _limit_steps,
     "pause_until_top_up": lambda recorder: pause_until_top_up(recorder.directory / "top-up"),
     "zero_orchestrator_masks": lambda recorder: _zero_masks(recorder, 0),
