@@ -41,6 +41,8 @@ class SumRoute(NamedTuple):
     """The parts per silo, which may leave in one burst."""
     link_share: float | None = None
     """Their share of the sum, if the silo's only other collector has the rest."""
+    paced_silos: Container[int] = ()
+    """The participants. Another silo's last reported rate may be far below that of the sums."""
 
 
 class WorkerLinks:
@@ -121,10 +123,10 @@ class WorkerLinks:
         self, connection: Connection, silo_index: int, message: ReleasedPart, *arrays: Words
     ) -> None:
         """A sum is a worker's only bulk data, so the rounds and the rows' results overtake it."""
-        share = self._get_sum_route(message.attempt_id).link_share
+        route = self._get_sum_route(message.attempt_id)
         rate = math.inf  # Without a share, the silo's SumWindow paces the parts.
-        if share and not message.is_validation:
-            rate = SUM_RATE_GAIN * share * self.part_timer.get_rates(silo_index).download
+        if route.link_share and silo_index in route.paced_silos and not message.is_validation:
+            rate = SUM_RATE_GAIN * route.link_share * self.part_timer.get_rates(silo_index).download
         connection.limit_rate(math.ceil(rate) if rate < math.inf else None)
         priority = get_sum_priority(message.step, message.part_index)
         connection.send_bulk(message, *arrays, priority=priority)

@@ -86,7 +86,7 @@ class WorkerTaskPlan:
         part_count = len(self.model.list_parts("step", Sum.SILO))
         if self.topology.collects_on_routes:
             share = self.model.get_link_share(self.server_index)
-            return SumRoute(self.recipients, part_count, share)
+            return SumRoute(self.recipients, part_count, share, self.collected_silos)
         return SumRoute(self.recipients, -(-part_count // self.model.owner_count))
 
     def split_route(self, silo_index: int, row_count: int) -> EvenSpans:

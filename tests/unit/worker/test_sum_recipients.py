@@ -7,7 +7,12 @@ import pytest
 
 from duotrain.net.uplink.access_link import LinkRates
 from duotrain.protocol.data_messages import ReleasedPart
+from duotrain.protocol.messages import Attempt
+from duotrain.runtime.mailbox import Mailbox
+from duotrain.training.model import SplitModel, Sum
 from duotrain.worker.links import SUM_RATE_GAIN, SumRoute, WorkerLinks
+from duotrain.worker.task_plan import WorkerContext, WorkerTaskPlan
+from support.data_fixtures import create_job
 
 
 def test_sum_goes_to_the_group_of_its_own_attempt():
@@ -25,12 +30,29 @@ def test_sum_goes_to_the_group_of_its_own_attempt():
 def test_collector_paces_its_share_of_the_downlink():
     links, connection = WorkerLinks(0, 1), mock.Mock(queued_bytes=0)
     links.add_silo(connection, 0)
-    links.open_sum(b"id", SumRoute({0}, 4, link_share=0.5))
+    links.open_sum(b"id", SumRoute({0}, 4, link_share=0.5, paced_silos={0}))
     links.send_to_silos(ReleasedPart(b"id", 1, 0), np.zeros(1, np.int64))
     links.part_timer.set_rates(0, LinkRates(1e6, 4e6))
     links.send_to_silos(ReleasedPart(b"id", 1, 1), np.zeros(1, np.int64))
     rates = [call.args[0] for call in connection.limit_rate.call_args_list]
     assert rates == [None, pytest.approx(SUM_RATE_GAIN * 2e6, abs=1)]
+
+
+@pytest.mark.parametrize("has_rows", [False, True])
+def test_only_a_participant_is_paced_at_its_reported_rate(has_rows):
+    """A silo reports its rate only with its own attempts, so another's may be that of the setup."""
+    model = SplitModel(create_job(), has_many_silos=True)
+    server_index = model.list_parts("step", Sum.SILO)[0].primary_index
+    participants, row_counts = ([0, 1], [1, 31]) if has_rows else ([1], [0, 32])
+    attempt = Attempt(b"id", "step", 3, 2, [b"parent"], participants, row_counts, [], [1])
+    links, connection = WorkerLinks(0, 1), mock.Mock(queued_bytes=0)
+    assignment = mock.Mock(attempt=attempt, table_sizes=[10, 1000])
+    task_plan = WorkerTaskPlan(WorkerContext(model, server_index, 0, links), assignment, Mailbox())
+    links.add_silo(connection, 0)
+    links.part_timer.set_rates(0, LinkRates(1e6, 4e6))
+    links.open_sum(b"id", task_plan.get_sum_route())
+    links.send_to_silos(ReleasedPart(b"id", 2, 0), np.zeros(1, np.int64))
+    connection.limit_rate.assert_called_once_with(SUM_RATE_GAIN * 4e6 if has_rows else None)
 
 
 def test_only_the_participating_replica_gets_a_part_early_and_only_once():
