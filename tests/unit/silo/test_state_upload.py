@@ -24,7 +24,7 @@ def test_event_loop_runs_between_the_parts_of_a_checkpoint(tmp_path):
         pass
 
     connection = SimpleNamespace(
-        send_bulk=lambda _, words, priority: payloads.append(words),
+        send_bulk=lambda _, words, **options: payloads.append(words),
         wait_for_capacity=wait_for_capacity,
     )
     attempt = SimpleNamespace(id=b"", kind="checkpoint", index=1)
