@@ -15,6 +15,7 @@ Independent tests of 0c1e8b0 then lost confirmed steps in five more ways, and ea
    A pair that shows a lost disk counts for the other server only [after a further commit](bugs/emptied-pair-vouches-for-stale-coordinator.md).
 3. Before a run's start or a rewind there is nobody to hear. A bank then votes only for a replica 0 that has never been linked.
 4. A coordinator that is neither linked nor alone accepts no client and [opens no session](bugs/replaced-pending-record-confirmed.md). Only a linked one reports a loss, and any other resigns.
+   One that is not alone [probes its link](bugs/paused-coordinator-updates-restored-pair.md) before a restored server may copy its records.
 5. A coordinator asks for votes only after most banks have answered it.
 
 ## Options

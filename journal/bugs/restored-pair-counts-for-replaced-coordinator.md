@@ -14,6 +14,7 @@ The banks required only that the candidate have at least the pair's records.
 A first version also accepted a candidate near the bank's own head. That left the fork open if only the banks' backups were from the takeover.
 
 **Cost.** No message or fsync. A takeover waits for an operator if it coincides with a restart of most banks and a restore of the other server.
-So does one if most banks have never heard this server's pair since their start, and the other server has since lost its standby too and trained on.
+
+Two later fixes correct [a wait](stale-pair-count-blocks-election.md) that this rule caused, and [a fork](paused-coordinator-updates-restored-pair.md) that it missed.
 
 **Test.** `tests/simulation/test_stale_coordinators.py::test_pair_restored_to_one_backup_gets_no_replaced_coordinator_elected`.

@@ -132,6 +132,56 @@ def test_restarted_banks_rely_on_a_pair_that_has_committed_since_it_lost_a_disk(
         run.advance_by(3)
 
 
+@each_server
+def test_banks_that_never_reached_a_standby_elect_the_coordinator_that_has_trained_since(name):
+    """The other server's pair has reported its record count only at the banks' restart."""
+    with start_run(step_count=25) as run:
+        begin_training(run)
+        bank_names = [node.name for node in run.world.silos]
+        run.cut_links([f"{name}.1"], bank_names)
+        for bank_name in bank_names:
+            run.restart_node(bank_name)
+        run.advance_by(8)
+        run.lose_node(f"{name}.1", "kill")
+        run.advance_by(3)
+
+
+@pytest.mark.parametrize("names", [SERVER_NAMES, SERVER_NAMES[::-1]], ids=str)
+@pytest.mark.parametrize("restarts_banks", [False, True])
+def test_replaced_coordinator_copies_no_records_to_a_restored_pair_after_its_pause(
+    names, restarts_banks
+):
+    """It is linked until its timeout. With its records, the pair would show no lost disk."""
+    restored_name, replaced_name = names
+    with start_run(step_count=25) as run:
+        run.observe_failover = lambda failover: None  # Only a replaced record is a violation.
+        begin_training(run)
+        bank_names = [node.name for node in run.world.silos]
+        restored_names = restored_name, f"{restored_name}.1", *bank_names
+        images = {name: run.nodes[name].get_image() for name in restored_names}
+        run.advance_by(5)
+        resume_worker = run.lose_node("helper/worker-0", "pause")
+        run.expect_stall(0.5)  # A write during the pause would close the link at once.
+        resume_replaced = run.lose_node(replaced_name, "pause")
+        resume_worker()
+        heal_replica_link = run.cut_links([replaced_name], [f"{replaced_name}.1"])
+        heal_bank_links = run.cut_links([replaced_name], bank_names)
+        run.advance_by(5)
+        restart_elected = run.lose_node(f"{replaced_name}.1")
+        for name, image in images.items():
+            run.replace_disk(name, image)
+        heal_bank_links()
+        run.run_for(2)
+        resume_replaced()
+        run.expect_stall(5)
+        for name in bank_names if restarts_banks else ():
+            run.restart_node(name)
+        run.expect_stall(10)
+        heal_replica_link()
+        restart_elected()
+        run.check_models()
+
+
 @pytest.mark.parametrize("names", [SERVER_NAMES, SERVER_NAMES[::-1]], ids=str)
 @pytest.mark.parametrize("suffix", ["", ".1"])
 def test_run_resumes_without_one_coordinator_after_a_sequential_stop(names, suffix):

@@ -39,6 +39,7 @@ class Voter:
         self._file = RunStateFile(options, f"{SERVER_NAMES[server_index]}-vote.v1", Vote())
         self._server_index = server_index
         self._heads = heads
+        self._initial_head = heads.head
         self._machine = machine
         self._pool = create_thread_pool(1, "vote")
 
@@ -61,4 +62,5 @@ class Voter:
         heads = self._heads
         if heads.head is None or heads.is_rewinding:
             return SeenChain(is_rewinding=heads.is_rewinding)
-        return SeenChain(heads.head.index + 1, heads.setup_hash)
+        has_advanced = heads.head != self._initial_head
+        return SeenChain(heads.head.index + 1, heads.setup_hash, has_advanced=has_advanced)

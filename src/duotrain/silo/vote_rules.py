@@ -8,7 +8,8 @@ coordinator, because banks that had lost their votes may have elected it.
 
 A linked pair that has lost a disk can lack records too. So it counts for the other server's
 election only while no lost disk is evident: the pair is current, the bank has a head, and the
-candidate's chain is not much longer than the pair's.
+candidate's chain is not much longer than the pair's. A pair does not report each record, so that
+comparison ends once the head advances: both servers have then synchronized their chains.
 """
 
 from collections.abc import Collection
@@ -26,6 +27,8 @@ class SeenChain(NamedTuple):
     record_count: int = 0
     setup_hash: bytes = b""
     is_rewinding: bool = False
+    has_advanced: bool = False
+    """Both servers have delivered the head to this process."""
 
 
 class VoteMachine:
@@ -88,7 +91,7 @@ class VoteMachine:
             pair_record_count = self._min_record_counts[1 - server_index]
             is_similar = record_count <= pair_record_count + MAX_RECORD_COUNT_DIFFERENCE
             has_witness = server_index in self._linked_indexes or (
-                self._has_current_pair and has_head and is_similar
+                self._has_current_pair and has_head and (is_similar or seen.has_advanced)
             )
             is_new = role.term_number == 0 or record_count == 0  # It was never linked, or is empty.
             has_records = record_count >= self._min_record_counts[server_index]

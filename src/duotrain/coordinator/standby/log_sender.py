@@ -93,6 +93,14 @@ class LogSender:
             )
         await self._link.probe_replica()
 
+    async def check_active_role(self) -> None:
+        """After a pause, a replaced coordinator is linked until its timeout."""
+        if self._terms.is_alone or self._terms.end_hash is not None:
+            return
+        if self._link is None:
+            raise SessionError("This server's other coordinator may have taken over.")
+        await self._link.probe_replica()
+
     async def fetch_entries(self, start_index: int) -> list[Entry]:
         return [] if self._link is None else await self._link.fetch_entries(start_index)
 

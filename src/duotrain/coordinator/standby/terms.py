@@ -12,7 +12,8 @@ certain that the other coordinator cannot become active. There are two ways to b
 Disks can be lost or restored, so four further rules limit the harm of a wrong election.
 
 - Two chains of which neither is a prefix of the other form no link, unless a rewind separates them.
-- A coordinator that is neither linked nor alone accepts no client.
+- A coordinator that is neither linked nor alone accepts no client. One that is not alone probes
+  its link before a server that has lost records may copy them.
 - Only a linked coordinator reports that a record is lost. Any other resigns until it is linked.
 - If two coordinators link with different terms or chains, one may have lost a disk on which it was
   elected. They are *current* only after a further commit, which the other server must confirm.
