@@ -261,9 +261,9 @@ def test_coordinator_that_confirms_records_while_the_two_compare_their_chains_st
     with start_run() as run:
         begin_training(run)
         run.lose_node("helper")
+        run.lose_node("orchestrator.1")  # The orchestrator is then alone, and needs no probe.
         run.advance_by(3)
         end_fault = run.lose_node("orchestrator", "pause")
-        run.lose_node("orchestrator.1")
         run.forget_confirmations()
         run.replace_disk("helper.1", DiskImage())
         run.wait_until(lambda: run.get_active_names() == ["helper.1", "orchestrator"])
