@@ -201,4 +201,5 @@ time, and [docs/](../docs) describes the product. [bugs/](bugs) has one entry pe
 - [Where the time goes, in the whole main job and with 200 banks](where-the-time-goes.md)
 - [Many slow banks: two connections per bank](many-slow-banks.md)
 - [A link that falls to 10 Mbit/s](link-fall.md)
+- [Two connections on links with small packets and losses](two-connections-with-loss.md)
 - [The 14-bank profiles on fast links](fast-links.md)

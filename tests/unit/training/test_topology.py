@@ -1,5 +1,6 @@
 """The division of rows and parameter tasks among routes and workers."""
 
+import math
 from collections import Counter
 from types import SimpleNamespace
 
@@ -10,12 +11,14 @@ from hypothesis import strategies as st
 from duotrain.config.consortium import Address
 from duotrain.config.job_file import parse_job
 from duotrain.data.synthetic.profiles import PROFILES, format_job
-from duotrain.training.model import SplitModel
+from duotrain.ring.types import WORD_BYTES
+from duotrain.training.model import SplitModel, Sum
 from duotrain.training.placement.topology import (
     CHUNK_ROW_COUNT,
     FUSED_CHUNK_ROW_COUNT,
     LOCAL_CHUNK_ROW_COUNT,
     MAX_ROUTE_COUNT,
+    MAX_UNGROUPED_SILO_COUNT,
     Topology,
     choose_chunk_row_count,
     choose_collector,
@@ -126,6 +129,25 @@ def test_only_a_small_model_is_collected_on_routes(width, is_routed):
     topology = model.get_topology([1000] * 64)
     assert (len(set(topology.get_collectors(5))) == 1) == is_routed
     assert model.get_link_share(0) + model.get_link_share(1) == pytest.approx(1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a term has only two connections")
+def test_term_of_one_of_many_banks_takes_under_400_ms_with_cubic_and_loss():
+    """At 0.1% loss and 80 ms, CUBIC has Reno's rate. Each connection has its own window."""
+    bytes_per_second = 1448 / 0.08 * math.sqrt(1.5 / 0.001)
+    job = parse_job(format_job("benchmark", PROFILES["benchmark"], 7, 100), "job")
+    durations = []
+    for silo_count in 32, 33:
+        model = SplitModel(job, 8, has_many_silos=silo_count > MAX_UNGROUPED_SILO_COUNT)
+        collectors, byte_counts = (
+            model.get_topology([1000] * silo_count).get_collectors(5),
+            Counter(),
+        )
+        for part in model.list_parts("step", Sum.SILO):
+            worker_index = collectors[part.owner_index][part.primary_index]
+            byte_counts[part.primary_index, worker_index] += WORD_BYTES * part.size
+        durations.append(max(byte_counts.values()) / bytes_per_second)
+    assert max(durations) < 0.4, durations
 
 
 @pytest.mark.parametrize("weight", range(4))
