@@ -198,6 +198,7 @@ time, and [docs/](../docs) describes the product. [bugs/](bugs) has one entry pe
 - [The port on separate machines](port-measurements.md)
 - [Tracing the step of `continental`](continental-trace.md)
 - [Lost last segments, and the rest of a slow bank's chain](tail-losses.md)
+- [The rates of release 0.3.0](rates-of-0.3.0.md)
 - [Where the time goes, in the whole main job and with 200 banks](where-the-time-goes.md)
 - [Many slow banks: two connections per bank](many-slow-banks.md)
 - [A link that falls to 10 Mbit/s](link-fall.md)

@@ -65,7 +65,7 @@ Fewer hops would need a comparison with fewer rounds, which [costs more material
 
 ## The result
 
-[Performance](../docs/performance.md#separate-machines) has every pair of 351bef1.
+[The rates of 0.3.0](rates-of-0.3.0.md) have every pair of 351bef1.
 
 | Profile | Required | 99aeb3e | 351bef1 | |
 |---|---|---|---|---|

@@ -94,7 +94,7 @@ The first three pairs are from one machine and the code of 140bf3b, and the othe
 | 780 (0) | 882 (0) | 1.13 |
 
 **The median is 1.14, which misses the target of 1.15.** The pair without steal has 1.13, and every higher ratio had more steal in the run of 0.2.0.
-`fraud-team` had 1.18, 1.12 and 1.10 on the first machine. [Performance](../docs/performance.md#one-machine) has the second machine's pairs of it and of `wide`.
+`fraud-team` had 1.18, 1.12 and 1.10 on the first machine. [The rates of 0.3.0](rates-of-0.3.0.md#one-machine) have the second machine's pairs of it and of `wide`.
 
 The goal of 1.5 is about 1,150 steps per minute. At 1.65 CPU seconds per step, that needs all 32 cores busy all the time, and no variant kept more than 26 busy.
 So it needs a fifth less work, and no remaining item is that large:

@@ -65,6 +65,37 @@ because the last bank was late for its host.
 
 Larger fragments were not kept, because the kernel now paces most bytes. The runs do not resolve the gain of the new test for slow banks, and the last bank's shortcut was not timed by itself.
 
+## Results
+
+7e98705e alternated with 0c1e8b0 on machines C, without the tracer. [Performance](../docs/performance.md#separate-machines) has the rates. The ratios include the 64-bit sums.
+
+| Profile | Ratio of each pair | Median | Required | Goal |
+|---|---|---|---|---|
+| `continental-200` | 1.18, 1.25, 1.40 | 1.25 | 1.25: met, without a margin | 1.9 |
+| `continental` | 0.99, 0.95, 0.94 | 0.95 | 1.05: **missed** | 1.27 |
+| `continental` with three banks at half speed, against its own rate | 1.00, 0.93, 0.99 | 0.99 | 0.85 | 0.95 |
+| `mixed` | 1.02, 0.83, 0.99, 0.87, 0.99 | 0.99 | 0.95: see below | 1.2 |
+| `regional` | 0.91, 0.92, 1.02, 1.18, 0.86, 0.96, 0.97, 0.96, 0.81 | 0.96 | 0.95: see below | 1.2 |
+| Private | 1.14, 0.98, 1.03 | 1.03 | 0.95 | 1.2 |
+| The longest gap after a fall to 10 Mbit/s, over the steady 1.8 s | 1.6, 2.0, 1.6 | 1.6 | At most 2 | 1.3 |
+| One host | 1.03, 0.96, 0.99 | 0.99 | 0.95 | 1.2 |
+
+**`mixed` and `regional` are at the required ratio, and the pairs cannot say on which side.** Five earlier pairs of `mixed`, with prototypes that hardly differ for 14 banks, gave 0.80, 0.92, 0.93, 0.95 and 0.96. In their traces, a slow bank's term
+takes 16 to 20 ms longer, of about 240. The first five pairs of `regional` had a median of 0.92, and four more were run for that reason. Those also had fb5845cd, with 356, 352, 390 and 375 steps per minute. So the later changes, among them
+the [overload detector](link-fall.md), may cost `regional` about 5%, although its median steps differed by 1% in three of the four. That was not traced.
+
+**Why `continental` misses.** With 40 slow banks there is little tail to remove, and the chain has grown. In traces on the same machines:
+
+| The three largest slow banks, ms after the previous step's last term | 0c1e8b0 | The chosen variant |
+|---|---|---|
+| The sum has arrived | 72 | 69 |
+| The activations are at the workers | 175 | 175 |
+| The results have arrived | 305 | 305 |
+| The term is at the workers | 524 | 544 |
+| The last of all terms is there | 618 | 582 |
+
+Their terms take 233 ms, of which the link needs 230. Without the tracer, 0c1e8b0's median step was 540 to 583 ms, so 1.05 needs 515 to 555 ms: about the chain of 544 with no tail at all.
+
 ## BBR
 
 A connection that carries one part per step never leaves BBR's first phase. One that carries half of a term does, and then sends at 0.75 times its rate in one round trip of eight, and
@@ -72,6 +103,11 @@ at four packets per round trip for 200 ms in every 10 s. With 60 banks, some ban
 
 Selecting Reno and then BBR again restarts it, and keeps the window. A connection does that when a paced burst starts and nothing is unsent. A path that is really slower keeps bytes
 unsent, so BBR then runs on. The slowest term of a step took 250 and 238 ms from the bank to the workers with restarts, and 286 without. The steps of those runs did not differ.
+
+## The cost
+
+Two connections are fewer than ten, so under CUBIC with random loss they carry less. The independent `links` test [measured](two-connections-with-loss.md) 22% to 32% fewer steps at 0.1% loss, and half at 1%. That is an open bug.
+Under BBR, or without loss, the new path was faster in the same test.
 
 ## Not built
 
