@@ -5,12 +5,12 @@
 `continental-200` made 58 to 70 steps per minute, where its links allow about 130. [The first trace](where-the-time-goes.md#200-banks) had 90% of the
 banks' terms at the workers after 638 ms, and the last after 1,027.
 
-**Wrong guess: less computation cannot help, because the banks are idle three quarters of the time.** The last bank was nearly always one of about 15 whose hosts withheld 30% to 55%
+**Wrong guess: less computation cannot help, because the banks are idle three quarters of the time.** The last bank was nearly always one of about a dozen whose hosts withheld 30% to 55%
 of their one core. Where a stage was over 150 ms late, the excess was about the time that the host had withheld during it. A test on 180 idle machines showed that
-a host withholds more the more a machine computes. On the 19 worst, the stalls above 20 ms added up to about 30 ms in 6 s of sleeping, and to about 400 ms with bursts of 5 ms.
+a host withholds more the more a machine computes. On the 16 worst, the stalls above 20 ms added up to about 40 ms in 6 s of sleeping, and to about 440 ms with bursts of 5 ms.
 
 A bank with 15 rows used about 200 ms of processor time per step under the tracer, and 150 without it. Its process had 65 of those, and the tunnel most of the rest. It sent 190 packets per step, where
-its data needs 30, over 32 connections. The link meter's rounds were about a third of them.
+its data needs 30, over 32 connections. The link meter's rounds were over a quarter of them.
 
 The servers also retransmitted 1,200 segments per step. Ten workers each sent a bank one part at full speed, and the bank's `SumWindow` cannot space them while the bank is stalled.
 
@@ -25,7 +25,7 @@ Above 32 banks, the pair of a bank's first route collects all of its parts. No m
 | The meter runs for 2 of every 9 s while its rates are steady | Continuous rounds |
 | 24 parts | 8 or 10. At half of the link's rate, the last part takes twice as long |
 | The last collector gets the others' masked sum, and passes it to the last bank | No such shortcut with several groups of collectors |
-| Each bank has a fixed sequence of candidate workers | A greedy placement, which moved most banks at each change of a weight, and took about 10 ms at every node |
+| Each bank has a fixed sequence of candidate workers | A greedy placement, which moved most banks at each change of a weight, and took 8% of a small bank's process time |
 | Banks count as slow relative to the fourth that finishes | The first quartile, which was itself a slow bank |
 | Each burst restarts BBR | See [below](#bbr) |
 

@@ -55,7 +55,7 @@ Shares of all cores. They cover whole steps, and so include the wait in the tail
 | The smaller half of the banks | 11% | 12% | 4% | 73% | 0% |
 | The bank that was most often last | 11% | 15% | 46% | 29% | 1% |
 
-What a median small bank waited for, in the 673 ms of a step at 7e98705e: 144 ms for its results, 232 for its term to pass its link, about 200 for the last bank, and 78 for the sum. It computed for 16 ms between those waits.
+What a median small bank waited for, in the 673 ms of a step at 7e98705e: 146 ms for its results, 232 for its term to pass its link, about 200 for the last bank, and 78 for the sum. It computed for 16 ms between those waits.
 
 ## The whole main job
 
@@ -71,5 +71,5 @@ withheld explains 62% of the variance of the step time, and the linear fit gives
 The last banks were slower machines, and nearly all of the tail was theirs. The five that were most often last at fb5845cd had 40% to 54% of their one core withheld, with stalls of up to 530 ms. None has over 50 rows.
 
 **What now stands in the way.** At 7e98705e, the largest slow banks finish after 526 ms, which is 1.2 times the limit and 114 steps per minute. The other 150 ms are the stalls of whichever host is worst in that step: four of the six banks that were most often last had 28% to 46%
-withheld. A small bank now uses about 110 ms of processor time per step without the tracer, of which its process has about 45. The rest is the tunnel's, for 2.8 MB that every bank must move.
-So 128 steps per minute need fewer bytes per bank, and [no option for that](many-slow-banks.md#not-built) keeps the promises.
+withheld. In a prototype without the tracer, a small bank used about 110 ms of processor time per step, of which its process had about 45. Most of the rest is the tunnel's, for 2.8 MB that every bank must move.
+So 128 steps per minute need fewer bytes per bank, and each [option for that](many-slow-banks.md#not-built) gains little or breaks a promise.

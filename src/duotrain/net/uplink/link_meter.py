@@ -40,7 +40,7 @@ SAMPLING_SECONDS, SUSPENSION_SECONDS = 0.4, 2.0
 """On a link without a queue, rounds run for the first time and then stop for the second."""
 STEADY_SECONDS, STEADY_SUSPENSION_SECONDS = 2.0, 7.0
 """With `has_streams`, rounds also stop for the second time once the rates have been steady for the
-first. They are a third of a small silo's packets (journal/many-slow-banks.md)."""
+first. They are a quarter of a small silo's packets (journal/many-slow-banks.md)."""
 MAX_STEADY_RATIO = 1.2
 MAX_UNMEASURED_BURST_SECONDS = 0.4
 """Only rounds drain the queue that a longer upload builds, so it ends their suspension."""
