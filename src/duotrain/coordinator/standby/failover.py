@@ -256,7 +256,8 @@ class Failover:
                 continue
             async with self._term_lock:
                 if self._may_announce_end():
-                    self._terms.announce_end(self._ledger.head_hash)
+                    is_final = isinstance(self._role, LogFollower) and self._role.has_final_record
+                    self._terms.announce_end(self._ledger.head_hash, is_final)
                 try:
                     if (term := self._terms.count_votes()) is not None:
                         await self._change_term(term, is_linked=False)

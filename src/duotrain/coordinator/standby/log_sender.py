@@ -95,7 +95,7 @@ class LogSender:
 
     async def check_active_role(self) -> None:
         """After a pause, a replaced coordinator is linked until its timeout."""
-        if self._terms.is_alone or self._terms.end_hash is not None:
+        if self._terms.is_alone or (self._terms.end_hash is not None and self._terms.is_end_final):
             return
         if self._link is None:
             raise SessionError("This server's other coordinator may have taken over.")

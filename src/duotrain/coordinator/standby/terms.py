@@ -97,6 +97,8 @@ class TermMachine:
         self.has_resigned = False
         self.end_hash: bytes | None = None
         """The run's last record, once this coordinator is active only to announce the end."""
+        self.is_end_final = False
+        """Otherwise `end_hash` is an early release, which the other coordinator may have passed."""
         self._replica_index = replica_index
         self._silo_count = silo_count
         self._responsive_indexes: frozenset[int] = frozenset()
@@ -197,10 +199,10 @@ class TermMachine:
     def lose_link(self) -> None:
         self.is_linked, self._responsive_indexes = False, frozenset()
 
-    def announce_end(self, end_hash: bytes) -> None:
+    def announce_end(self, end_hash: bytes, is_final: bool) -> None:
         """The banks exit at the end, so this needs no votes. It allows no further record."""
         if not self.has_resigned:
-            self.is_active, self.end_hash = True, end_hash
+            self.is_active, self.end_hash, self.is_end_final = True, end_hash, is_final
 
     def admit_loss_report(self) -> bool:
         """Return whether this server may report a record as lost, and otherwise resign."""
