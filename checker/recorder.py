@@ -21,6 +21,8 @@ SAMPLE_SECONDS = 2
 HEARTBEAT_SECONDS = 1
 LOG_SECONDS = 4
 STATUS_SECONDS = 20
+# `log` prints the whole chain, so its interval grows to this multiple of its duration.
+COMMAND_INTERVAL_FACTOR = 10
 STOP_TIMEOUT_SECONDS = 20
 FINAL_ERROR_STATUS = 2
 FOLLOWED_FILES = {"events": "events.jsonl", "fingerprints": "fingerprints.v1.log"}
@@ -195,6 +197,7 @@ class NodeRecorder:
         while not self.is_done and not self.stop_event.wait(POLL_SECONDS):
             if time.monotonic() < next_status_time:
                 continue
+            start_time = time.monotonic()
             self.record_metrics()
             if self.is_coordinator and (log := product.read_log(self.files.state_directory)):
                 known_rows = set(map(str, previous_log))
@@ -207,7 +210,8 @@ class NodeRecorder:
                 names = ("state", "committed_step", "waiting_for")
                 self.append_entry("status", **{name: status[name] for name in names})
             interval = LOG_SECONDS if self.is_coordinator else STATUS_SECONDS
-            next_status_time = time.monotonic() + interval
+            duration = time.monotonic() - start_time
+            next_status_time = time.monotonic() + max(interval, COMMAND_INTERVAL_FACTOR * duration)
 
     def record_metrics(self):
         if response := product.fetch_endpoint(self.node.metrics_port, "/metrics"):
