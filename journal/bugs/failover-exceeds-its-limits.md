@@ -1,6 +1,6 @@
 # Failover and recovery can exceed their time limits
 
-**Status.** Open, except for the empty server after 200,000 steps, which [the backfill](../backfill.md) fixed.
+**Status.** Open, except for the empty server after 200,000 steps, which [the backfill](../backfill.md) fixed, and the healed partition.
 
 **Found by.** The promise checker, on separate machines.
 
@@ -14,8 +14,8 @@ The restarts are bound by the copy and the first step. The heartbeat thread need
 timeout during a partition.
 
 **Fix.** Needless waits are removed: the [retry delay](retry-delay-compounds.md), the [wait for a deferred
-bank](reconnection-awaits-deferred-bank.md) and [half-open connections](half-open-to-restarted-listener.md). On Linux
-6.15 or later, [TCP's backoff](tcp-backoff-prolongs-partition.md) is limited. Native code that holds the GIL
+bank](reconnection-awaits-deferred-bank.md) and [half-open connections](half-open-to-restarted-listener.md).
+[TCP's backoff](tcp-backoff-prolongs-partition.md) no longer delays a recovery. Native code that holds the GIL
 [aborts only its first attempt](gil-holder-retried-forever.md).
 
 A stall timeout of 0.4 s for a bank with a ready standby cut the gap after a silent link to a worker from 2.8 s to 1.5 or
@@ -37,5 +37,4 @@ So are these:
 
 - `tests/simulation/test_server_faults.py::test_empty_coordinator_recovers_within_2_seconds_on_loaded_machines` models
   the load as 10 ms per event loop iteration. A step then takes 0.61 s, and the recovery 2.56 s.
-- `tests/unit/net/test_retransmission.py::test_segment_is_retransmitted_soon_after_a_partition_on_an_older_kernel`.
 - `tests/unit/net/test_heartbeats.py::test_busy_loop_loses_its_connections_within_a_minute`.

@@ -203,7 +203,15 @@ class Endpoint:
             has_restarted = probe.listener_nonce != connection.listener_nonce
             if has_restarted and self.heartbeats.is_overdue(connection.stream):
                 connection.stream.abort("its process has restarted")
+            self._reset_delayed_connections(probe)
             return
+
+    def _reset_delayed_connections(self, probe: Connection) -> None:
+        """`probe` shows that a partition has ended, so a new connection is faster than TCP."""
+        for stream in self.heartbeats.streams.copy():
+            is_same_peer = stream.peer_label == probe.stream.peer_label
+            if is_same_peer and stream.sender.prepare_reset_if_delayed():
+                stream.abort("TCP's backoff outlasted a partition")
 
     async def probe(
         self, address: Address, expected_name: str, host_link: LinkMeasurement | None = None
@@ -295,6 +303,7 @@ class Endpoint:
                 connection.stream.peer_label = f"{connection.peer_name!r} at {peer_host}"
                 is_probe = await self._answer_greeting(connection, allowed_roles)
             if is_probe:
+                self._reset_delayed_connections(connection)
                 async with _close_on_failure(connection, "probe", PROBE_TIMEOUT_SECONDS):
                     await answer_probes(connection)
                 return

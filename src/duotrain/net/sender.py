@@ -9,6 +9,7 @@ import numpy as np
 
 from duotrain.net.errors import ProtocolError
 from duotrain.net.frames import Part
+from duotrain.net.retransmission import enable_reset_on_close, is_retransmission_delayed
 from duotrain.net.send_thread import SendThread
 from duotrain.net.sockets import count_unacknowledged_bytes, count_unsent_bytes
 from duotrain.net.tls import CHUNK_BYTES, TlsSession
@@ -103,6 +104,13 @@ class TlsSender:
         """Return the bytes that are written but have not left the host."""
         with self._lock:
             return self.backlog_bytes + count_unsent_bytes(self._socket) if self._is_writable else 0
+
+    def prepare_reset_if_delayed(self) -> bool:
+        """If TCP's backoff delays the output, make closing send a reset, and return True."""
+        with self._lock:
+            if is_delayed := self._is_writable and is_retransmission_delayed(self._socket):
+                enable_reset_on_close(self._socket)
+            return is_delayed
 
     def release(self) -> None:
         """Discard the backlog. Afterwards no thread uses the socket or the session."""
