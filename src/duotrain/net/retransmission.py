@@ -20,8 +20,8 @@ def is_retransmission_delayed(sock: socket.socket) -> bool:
         with contextlib.suppress(OSError, struct.error):
             content = sock.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
             timeout_count, timeout_microseconds, idle_milliseconds = _TCP_INFO.unpack(content)
-            remaining_milliseconds = timeout_microseconds / 1000 - idle_milliseconds
-            return timeout_count > 0 and remaining_milliseconds > MAX_RETRANSMISSION_MILLISECONDS
+            remaining_milliseconds: float = timeout_microseconds / 1000 - idle_milliseconds
+            return bool(timeout_count) and remaining_milliseconds > MAX_RETRANSMISSION_MILLISECONDS
     return False
 
 
