@@ -12,10 +12,10 @@ Independent tests of 0c1e8b0 then lost confirmed steps in five more ways, and ea
 1. Two chains of which neither is a prefix of the other form no link, unless their rewind counts differ. This rule needs no assumption about disks.
 2. A bank's process votes only after it has heard a linked pair of either server. That server then has at most one coordinator that can confirm, and
    it has every record. So a wrong election at the other server cannot fork the chain: the elected coordinator copies the records.
-   A pair that shows a lost disk counts for the other server only [after a further commit](bugs/emptied-pair-vouches-for-stale-coordinator.md).
+   A pair that [shows a lost disk](bugs/emptied-pair-vouches-for-stale-coordinator.md) or [has restarted](bugs/restarted-server-counts-for-replaced-coordinator.md) counts for the other server only after a further commit.
 3. Before a run's start or a rewind there is nobody to hear. A bank then votes only for a replica 0 that has never been linked.
 4. A coordinator that is neither linked nor alone accepts no client and [opens no session](bugs/replaced-pending-record-confirmed.md). Only a linked one reports a loss, and any other resigns.
-   One that is not alone [probes its link](bugs/paused-coordinator-updates-restored-pair.md) before a restored server may copy its records.
+   One that is not alone [probes its link](bugs/paused-coordinator-updates-restored-pair.md) before it synchronizes with the other server.
 5. A coordinator asks for votes only after most banks have answered it.
 
 ## Options
@@ -70,16 +70,14 @@ The model has no rewinds, deferred banks or bank replicas, and its handshake has
 
 ## What remains
 
-A chain can still fork if the banks lose their disks, one server's current disks are replaced by a backup from the moment of the other server's takeover, and the other server's elected coordinator is down.
-What the nodes see then equals a restart with one machine missing, so no rule can separate the two. An empty disk or an older backup is noticed [when the link forms](bugs/emptied-pair-vouches-for-stale-coordinator.md), or [by the banks](bugs/restored-pair-counts-for-replaced-coordinator.md) if both coordinators have it.
-The same fork follows if both first coordinators and the banks are emptied and the standbys are late, which equals a new run.
+A chain can still fork if both first coordinators and the banks are emptied and the standbys are late, which equals a new run.
 Rule 1 then keeps the replaced records, and stops their coordinator with an error when it returns.
 
 By reading, two different banks that are each restored during an election could also elect a second coordinator at each server. The model is too small for that.
 
 These wait for an operator, because each looks the same as a schedule in which the missing coordinator has confirmed further steps:
 
-- Every node restarts while one coordinator of each server is down, and a server has yet to hold its election.
+- Every node restarts while a coordinator is down, and its server has yet to hold its election.
 - A coordinator crashes after it has asked for votes.
 
 A bank's replica with an earlier run's directory and the same run ID still halts a run, because it equals a replica that alone remembers what both servers have lost.

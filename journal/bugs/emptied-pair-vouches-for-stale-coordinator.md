@@ -1,6 +1,6 @@
 # Banks caught up with a pair that had lost its current disk
 
-**Status.** Fixed after 0c1e8b0, except for a backup from the moment of the takeover.
+**Status.** Fixed after 0c1e8b0. A [later fix](restarted-server-counts-for-replaced-coordinator.md) covers a backup from the moment of the takeover.
 
 **Found by.** The model of the [election rules](../election-rules.md).
 
@@ -17,9 +17,4 @@ Storing a count instead of a flag needs no later write to clear it. Requiring th
 
 **Cost.** No message or fsync. A takeover waits for an operator if it coincides with a restart of most banks, and either those have lost their disks or the other server's pair has just differed.
 
-**What remains.** If the coordinator's backup has the term of its replaced one and a chain within one record of it, and the banks' backups are no newer,
-every running node has the files of a restart with one machine missing. No rule can separate the two. The model shows that emptied banks can also get such a head,
-by a replay from a replaced coordinator that has yet to notice its lost link. By reading, that coordinator could also give its chain to a pair that has lost both disks.
-
 **Test.** `tests/simulation/test_stale_coordinators.py::test_emptied_banks_and_server_wait_for_the_other_servers_elected_coordinator`, and a search and a mutant in `tests/simulation/test_election_model.py`.
-`tests/simulation/test_election_limits.py::test_banks_and_server_restored_to_the_moment_of_a_takeover_wait` is an expected failure.

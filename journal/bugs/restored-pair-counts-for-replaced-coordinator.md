@@ -1,6 +1,6 @@
 # Banks caught up with a pair that was restored to one backup
 
-**Status.** Fixed after 0c1e8b0, except for a backup from the moment of the takeover.
+**Status.** Fixed after 0c1e8b0. A [later fix](restarted-server-counts-for-replaced-coordinator.md) covers a backup from the moment of the takeover.
 
 **Found by.** An independent test of the [election rules](../election-rules.md), on real processes.
 

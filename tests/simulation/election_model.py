@@ -35,7 +35,7 @@ class Bounds(NamedTuple):
     is_new_run: bool = False
     """Otherwise each server is linked, and one record has committed. The backups are of then."""
     has_taken_over: bool = False
-    """After the backups, the banks have elected both standbys, and a record has committed."""
+    """After the backups, the banks have elected each standby, and a record has committed."""
     commit_count: int = 1
     """The commit after these is checked too."""
     link_loss_count: int = 2
@@ -60,6 +60,8 @@ class Coordinator(NamedTuple):
     chain: tuple = ()
     has_plan: bool = False
     """It has the open step's final plan, whose sum the banks may have unmasked."""
+    initial_record_count: int | None = None
+    """That of a sole coordinator's process."""
 
 
 class Bank(NamedTuple):
@@ -181,16 +183,19 @@ class Model:
         machine = self._rules.term_machine(name % 2, self.bounds.bank_count, term)
         if name // 2 not in self._servers:  # A sole coordinator needs no election.
             machine.enter_term(term, is_linked=True)
+            return Coordinator(self._intern_machine(machine), chain, has_plan, len(chain))
         return Coordinator(self._intern_machine(machine), chain, has_plan)
 
     def _start_bank(self, *disk):
-        return Bank(self._intern_machine(self._rules.vote_machine(len(self._servers) < 2)), *disk)
+        return Bank(self._intern_machine(self._rules.vote_machine()), *disk)
 
     def _get_machine(self, state, name):
         return self._machines[state.coordinators[name].machine]
 
     def _get_role(self, coordinator):
         position = create_position(coordinator.chain)
+        if (count := coordinator.initial_record_count) is not None:
+            return terms.create_sole_role(count, position.record_count, position.setup_hash)
         return self.call(coordinator.machine, "create_role", position, True)[1]
 
     def _update(self, state, name, *call, **fields):
@@ -230,16 +235,18 @@ class Model:
             state = self._send_roles(state, index, (2 * server, 2 * server + 1))
             for name in 2 * server, 2 * server + 1:
                 state = self._send_vote(state, index, name)
+        for index in () if 1 in self._servers else range(bounds.bank_count):
+            state = self._send_roles(state, index, (2,))
         state = self._back_up_disks(state)
         return self._elect_standbys(state) if bounds.has_taken_over else state
 
     def _elect_standbys(self, state):
         """The replaced coordinators have yet to notice."""
-        for name in 1, 3:
+        for name in (2 * server + 1 for server in self._servers):
             state = self._lose_link(self._disconnect_replicas(state, name // 2), name)
             for index in range(self.bounds.bank_count):
                 state = self._send_vote(self._send_roles(state, index, (name,)), index, name)
-        return self._commit_record(state, 1, 3)
+        return self._commit_record(state, 1, self._names[-1])
 
     def _back_up_disks(self, state):
         disks = tuple((self._machines[x.machine].term, x.chain) for x in state.coordinators)
@@ -257,6 +264,8 @@ class Model:
 
     def _list_messages(self, state):
         blocked_links = self.bounds.blocked_links
+        for index in () if 1 in self._servers else range(len(state.banks)):
+            yield ("roles", (2,), index), self._send_roles(state, index, (2,))
         for index, server in itertools.product(range(len(state.banks)), self._servers):
             pair = 2 * server, 2 * server + 1
             senders = tuple(name for name in pair if (name, "bank") not in blocked_links)
@@ -374,7 +383,7 @@ class Model:
         return [self._lose_link(state, name), linked]
 
     def _admit_standby(self, state, name):
-        _, chain, has_plan = state.coordinators[name]
+        _, chain, has_plan, _ = state.coordinators[name]
         state = self._update(state, name ^ 1, chain=chain, has_plan=has_plan)
         return self._update(state, name, "admit_standby")
 
@@ -472,7 +481,7 @@ class Model:
             yield ("backup",), self._back_up_disks(later)
         for later in self._spend_budget(state, "restart_count"):
             for name in range(2 * len(self._servers)):
-                disk = self._get_machine(state, name).term, *state.coordinators[name][1:]
+                disk = self._get_machine(state, name).term, *state.coordinators[name][1:3]
                 yield ("restart", name), restart_coordinator(later, name, *disk)
         for later in self._spend_budget(state, "coordinator_disk_count"):
             for name, kind in itertools.product(self._names, self.bounds.coordinator_disks):

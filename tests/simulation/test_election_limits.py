@@ -5,35 +5,20 @@ from msgspec.structs import replace
 
 from simulation.disk_image import DiskImage
 from simulation.scenario import SERVER_NAMES
-from simulation.scripted import ViolationError
 from simulation.standby_runs import start_run
-from simulation.test_stale_coordinators import create_earlier_images, replace_active_pair
+from simulation.test_stale_coordinators import create_earlier_images
 from simulation.test_standbys import STANDBY_NAMES, begin_training
 from simulation.world import Node
 
 
-@pytest.mark.xfail(strict=True, raises=ViolationError, reason="it equals an ordinary restart")
-def test_banks_and_server_restored_to_the_moment_of_a_takeover_wait():
-    with start_run() as run:
-        run.observe_failover = lambda failover: None  # Only a replaced record is a violation.
-        begin_training(run)
-        names = "orchestrator.1", *(node.name for node in run.world.silos)
-        images = {name: run.nodes[name].get_image() for name in names}
-        heal_links = replace_active_pair(run)
-        run.lose_node("helper.1")
-        for name, image in images.items():
-            run.replace_disk(name, image)
-        heal_links()
-        run.run_for(20)
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no bank can catch up")
-def test_run_resumes_if_all_nodes_restart_without_one_coordinator_of_each_server():
+@pytest.mark.parametrize("lost_names", [STANDBY_NAMES, STANDBY_NAMES[:1]], ids="+".join)
+def test_run_resumes_if_all_nodes_restart_without_one_coordinator_of_each_server(lost_names):
     with start_run() as run:
         begin_training(run)
         for name in run.nodes:
             run.lose_node(name)
-        for name in [name for name in run.nodes if name not in STANDBY_NAMES]:
+        for name in [name for name in run.nodes if name not in lost_names]:
             run.restart_node(name)
         assert run.run_for(20, lambda step=run.step: run.step > step + 2)
 

@@ -10,6 +10,16 @@ from support.mutation import Edit, apply_edits
 
 ONE_SERVER = Bounds(standby_count=1, link_loss_count=1)
 ALL_PROPERTIES = (*Bounds().properties, "two are alone", "lost plan")
+AFTER_TAKEOVER = Bounds(
+    has_taken_over=True,
+    commit_count=0,
+    link_loss_count=0,
+    link_count=1,
+    coordinator_disk_count=1,
+    bank_disk_count=1,
+    bank_disks=("old",),
+    properties=("fork",),
+)
 BOUNDS = {
     "partitions": Bounds(commit_count=2, properties=ALL_PROPERTIES),
     "three banks": ONE_SERVER._replace(bank_count=3, properties=ALL_PROPERTIES),
@@ -32,16 +42,10 @@ BOUNDS = {
     "a coordinator disk of either server": Bounds(
         commit_count=0, link_loss_count=1, link_count=1, coordinator_disk_count=1
     ),
-    "an emptied coordinator and lost votes": Bounds(
-        has_taken_over=True,
-        commit_count=0,
-        link_loss_count=0,
-        link_count=1,
-        coordinator_disk_count=1,
-        coordinator_disks=("empty",),
-        bank_disk_count=1,
-        bank_disks=("old",),
-        properties=("fork",),
+    "an emptied coordinator and lost votes": AFTER_TAKEOVER._replace(coordinator_disks=("empty",)),
+    "a restored coordinator and lost votes": AFTER_TAKEOVER._replace(coordinator_disks=("old",)),
+    "a sole coordinator's disk and lost votes": AFTER_TAKEOVER._replace(
+        standby_count=1, link_count=0, bank_disks=("old", "empty")
     ),
     "two emptied coordinators": Bounds(
         commit_count=0, coordinator_disk_count=2, coordinator_disks=("empty",)
@@ -105,8 +109,9 @@ class ReleasedTermMachine(TermMachine):
 class ReleasedVoteMachine(VoteMachine):
     """As of 0c1e8b0: any record counts as catching up, and so does a chain without steps."""
 
-    def __init__(self, has_sole_coordinator):
-        super().__init__(has_sole_coordinator)
+    def __init__(self):
+        super().__init__()
+        self._has_sole_coordinator = False
         self._has_accepted_record, self._record_counts = False, (None, None)
 
     def record_delivery(self):
@@ -116,6 +121,7 @@ class ReleasedVoteMachine(VoteMachine):
         return True
 
     def observe_roles(self, server_index, roles, seen):
+        self._has_sole_coordinator |= any(role.term_number is None for role in roles)
         counts = [role.record_count for role in roles if role.record_count is not None]
         is_valid = len(counts) == 2 or any(
             r.record_count is not None and not r.link_term_number for r in roles
@@ -188,6 +194,21 @@ MUTANTS = {
     "a pair that has lost a disk counts for the other server": (
         Edit(f"{_VOTES}.observe_roles", "|= role.is_current", "= True"),
         "an emptied coordinator and lost votes",
+        "fork",
+    ),
+    "a restarted pair counts for the other server": (
+        Edit(f"{_TERMS}:create_link_term", "own.was_linked and other.was_linked and ", ""),
+        "a restored coordinator and lost votes",
+        "fork",
+    ),
+    "a restarted sole coordinator counts": (
+        Edit(f"{_TERMS}:create_sole_role", "is_current=is_current", "is_current=True"),
+        "a sole coordinator's disk and lost votes",
+        "fork",
+    ),
+    "a candidate may lack the other server's last record": (
+        Edit(f"{_VOTES}._has_every_record", "record_count >= pair_record_count and ", ""),
+        "a sole coordinator's disk and lost votes",
         "fork",
     ),
     "an empty standby starts a run": (

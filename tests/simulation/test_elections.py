@@ -8,6 +8,7 @@ from simulation.disk_image import DiskImage
 from simulation.scenario import SERVER_NAMES
 from simulation.seams import EARLY_SUM_EVENT
 from simulation.standby_runs import start_run
+from simulation.test_stale_coordinators import wait_for_pending_record
 from simulation.test_standbys import STANDBY_NAMES, begin_training
 
 
@@ -100,25 +101,34 @@ def test_restored_banks_ignore_the_record_count_of_a_replaced_coordinator(names)
 
 
 @pytest.mark.parametrize("name", SERVER_NAMES)
-def test_only_standby_that_restored_banks_elect_copies_the_other_servers_records(name):
+def test_restored_banks_compare_the_only_standby_with_the_sole_coordinator(name):
     with start_run(step_count=20, standby_names=(name,)) as run:
-        run.observe_failover = lambda failover: None  # Two coordinators are alone.
-        restore_banks_after_election(run, [name])
+        (end_fault,) = restore_banks_after_election(run, [name])
+        run.expect_stall(10)
+        end_fault()
         run.check_models()
 
 
 @pytest.mark.parametrize("name", SERVER_NAMES)
 @pytest.mark.parametrize("point", ["send ChainCommit", "send ChainAcknowledgement"])
 def test_restarted_banks_elect_a_current_standby(name, point):
-    """After its ChainAcknowledgement, the helper has one record more than orchestrator.1."""
+    """After its ChainAcknowledgement, the helper has one record more than orchestrator.1. That
+    equals a standby that has missed an election and one step."""
     with start_run() as run:
         begin_training(run)
         points = []
         run.world.on_point = lambda process, point_name: points.append(point_name)
         run.wait_until(lambda: point in points)
-        run.lose_node(name)
+        end_fault = run.lose_node(name)
         for node in run.world.silos:
             run.restart_node(node.name)
+        run.run_for(0.5)
+        if (
+            run.count_records("orchestrator.1") < run.count_records("helper.1")
+            and name == "orchestrator"
+        ):
+            run.expect_stall(3)
+            end_fault()
         run.advance_by(3)
 
 
@@ -135,6 +145,7 @@ def test_restarted_banks_vote_if_the_other_server_continues_without_its_standby(
         run.restart_node(sole_name)
         run.advance_by(3)
         world.consortium = consortium
+        wait_for_pending_record(run)  # The standby then has each record that the helper has.
         run.lose_node(lost_name)
         for node in world.silos:
             run.restart_node(node.name)

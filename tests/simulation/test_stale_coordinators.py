@@ -96,6 +96,29 @@ def test_emptied_banks_and_server_wait_for_the_other_servers_elected_coordinator
 
 
 @pytest.mark.parametrize("names", [SERVER_NAMES, SERVER_NAMES[::-1]], ids=str)
+@pytest.mark.parametrize("restored_suffixes", [(".1",), ("", ".1"), ("",)], ids=str)
+def test_banks_and_server_restored_to_the_moment_of_a_takeover_wait(names, restored_suffixes):
+    """With only the suffix "", the restored server has no standby."""
+    restored_name, replaced_name = names
+    standby_names = SERVER_NAMES if ".1" in restored_suffixes else (replaced_name,)
+    with start_run(step_count=20, standby_names=standby_names) as run:
+        run.observe_failover = lambda failover: None  # Only a replaced record is a violation.
+        begin_training(run)
+        restored_names = [restored_name + suffix for suffix in restored_suffixes]
+        restored_names += [node.name for node in run.world.silos]
+        images = {name: run.nodes[name].get_image() for name in restored_names}
+        heal_links = run.cut_links(standby_names, list_other_names(run, standby_names))
+        run.advance_by(5)
+        end_fault = run.lose_node(f"{replaced_name}.1")
+        for name, image in images.items():
+            run.replace_disk(name, image)
+        heal_links()
+        run.expect_stall(20)
+        end_fault()
+        run.check_models()
+
+
+@pytest.mark.parametrize("names", [SERVER_NAMES, SERVER_NAMES[::-1]], ids=str)
 @pytest.mark.parametrize("bank_disk", ["old", "newest"])
 def test_pair_restored_to_one_backup_gets_no_replaced_coordinator_elected(names, bank_disk):
     """The restored coordinators have equal terms and chains, so their link shows no lost disk."""
@@ -182,10 +205,41 @@ def test_replaced_coordinator_copies_no_records_to_a_restored_pair_after_its_pau
         run.check_models()
 
 
+def test_replaced_orchestrator_commits_no_record_at_a_restored_helper_after_its_pause():
+    """The chains are equal, and it is linked until its timeout."""
+    with start_run(step_count=25) as run:
+        run.observe_failover = lambda failover: None  # Only a replaced record is a violation.
+        begin_training(run)
+        resume_worker = run.lose_node("helper/worker-0", "pause")
+        run.expect_stall(0.5)
+        restored_names = "helper", "helper.1", *(node.name for node in run.world.silos)
+        images = {name: run.nodes[name].get_image() for name in restored_names}
+        resume_replaced = run.lose_node("orchestrator", "pause")
+        resume_worker()
+        heal_replica_link = run.cut_links(["orchestrator"], ["orchestrator.1"])
+        heal_client_links = run.cut_links(
+            ["orchestrator"], list_other_names(run, ["orchestrator", "orchestrator.1"])
+        )
+        run.advance_by(5)
+        restart_elected = run.lose_node("orchestrator.1", "kill")
+        for name, image in images.items():
+            run.replace_disk(name, image)
+        heal_client_links()
+        run.run_for(2)
+        hashes = read_hashes(run, "helper")
+        resume_replaced()
+        run.expect_stall(10)
+        assert read_hashes(run, "helper") == hashes
+        heal_replica_link()
+        restart_elected()
+        run.check_models()
+
+
 @pytest.mark.parametrize("names", [SERVER_NAMES, SERVER_NAMES[::-1]], ids=str)
 @pytest.mark.parametrize("suffix", ["", ".1"])
 def test_run_resumes_without_one_coordinator_after_a_sequential_stop(names, suffix):
-    """The coordinator that stops last has been elected, and has the longer chain."""
+    """The coordinator that stops last has been elected, and has the longer chain. Its restart
+    could be a restore, so the other server needs a second coordinator, with any disk."""
     first_name, lost_name = names[0] + suffix, names[1]
     with start_run() as run:
         begin_training(run)
@@ -194,6 +248,21 @@ def test_run_resumes_without_one_coordinator_after_a_sequential_stop(names, suff
         restart_nodes |= {x: run.lose_node(x) for x in list_other_names(run, [first_name])}
         for name in list_other_names(run, [lost_name]):
             restart_nodes[name]()
+        run.expect_stall(5)
+        run.replace_disk(lost_name, DiskImage())
+        run.advance_by(3)
+
+
+@pytest.mark.parametrize("names", [SERVER_NAMES, STANDBY_NAMES, STANDBY_NAMES[:1]], ids="+".join)
+def test_run_resumes_without_the_coordinators_that_were_lost_before_the_restart(names):
+    """The banks have stored their votes."""
+    with start_run() as run:
+        begin_training(run)
+        for name in names:
+            run.lose_node(name)
+        run.advance_by(3)
+        for restart_node in [run.lose_node(name) for name in list_other_names(run, names)]:
+            restart_node()
         run.advance_by(3)
 
 

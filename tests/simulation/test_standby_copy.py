@@ -220,7 +220,8 @@ def test_coordinator_with_a_full_disk_leaves_its_standby_a_candidate(name, is_fu
     """Its chain is as long as the standby's, so it would lead their link."""
     with start_run(standby_names=(name,)) as run:
         stop_training(run)
-        for node_name in run.nodes:
+        node_names = [key for key in run.nodes if key != get_other_name(name)]
+        for node_name in node_names:
             run.lose_node(node_name, "kill")
         free_space = run.lose_node(name, "full disk")
         if not is_full_at_start:
@@ -230,7 +231,7 @@ def test_coordinator_with_a_full_disk_leaves_its_standby_a_candidate(name, is_fu
         run.lose_node(name, "full disk")
         run.restart_node(f"{name}.1")
         run.run_for(2)
-        for node_name in [key for key in run.nodes if key not in (name, f"{name}.1")]:
+        for node_name in [key for key in node_names if key not in (name, f"{name}.1")]:
             run.restart_node(node_name)
         run.advance_by(3)
         free_space()

@@ -286,21 +286,19 @@ def test_split_banks_elect_one_coordinator():
 
 
 def test_standby_that_has_not_caught_up_asks_for_no_votes():
-    """With a standby at the other server too, restored banks would refuse their votes."""
-    with start_run(standby_names=("helper",)) as run:
+    """The banks' replicas 1 train, so the voters cannot tell that it lacks records."""
+    with start_run(standby_names=("helper",), replica_counts=(2, 2, 2)) as run:
         begin_training(run)
-        images = {node.name: node.get_image() for node in run.world.silos}
+        voter_names = [node.name for node in run.world.silos if not node.replica_index]
+        run.cut_links(["orchestrator"], voter_names)
+        run.advance_by(3, timeout_seconds=30)
         run.lose_node("helper.1")
         run.advance_by(3)
-        for node in run.world.silos:
-            run.lose_node(node.name)
-        run.run_for(0.5)
+        run.cut_links(["helper"], voter_names)
         run.restart_node("helper.1")
         run.run_for(0.01)
         run.wait_until(lambda: run.get_status("helper.1").state == "recovering")
         run.lose_node("helper")
-        for name, image in images.items():  # With their old heads, the banks cannot tell.
-            run.replace_disk(name, image)
         run.expect_stall(8)
         assert run.get_active_names() == []
 
@@ -533,7 +531,10 @@ FENCING_MUTANTS = {
         "without a confirmed record",
     ),
     "a restored bank ignores the other server's chain": (
-        [Edit(f"{_VOTER}._has_every_record", ">= self._min_record_counts[server_index]", ">= 0")],
+        [
+            Edit(f"{_VOTER}.observe_roles", "(role.record_count or 0) - ", "0 * "),
+            Edit(f"{_VOTER}._has_every_record", "(is_similar or seen.has_advanced)", "True"),
+        ],
         test_restored_banks_elect_no_coordinator_that_missed_the_election,
         "are alone",
     ),

@@ -26,6 +26,7 @@ from duotrain.coordinator.shutdown import Shutdown
 from duotrain.coordinator.silo_admission import SiloAdmission
 from duotrain.coordinator.standby.failover import Failover, ObsoleteChainError
 from duotrain.coordinator.standby.role_server import RoleServer, listen_as_coordinator
+from duotrain.coordinator.standby.terms import create_sole_role
 from duotrain.coordinator.worker_pool import WorkerPool
 from duotrain.errors import (
     DiskFullError,
@@ -159,6 +160,8 @@ class Coordinator:
         self._admission = SiloAdmission(self._node)
         self._disk_faults = DiskFaultReporter(self._node, self._admission.connections)
         self._session: PeerSession | None = None
+        self._sole_roles = RoleServer(options.consortium)
+        self._initial_record_count = ledger.record_count
 
     async def run(self) -> None:
         """Run as the sole coordinator of a server."""
@@ -214,8 +217,16 @@ class Coordinator:
         while True:
             await asyncio.sleep(PROGRESS_INTERVAL_SECONDS)
             self._report_step()
+            self._publish_sole_role()
             self._disk_faults.report_fault()
             self._node.workers.report_wait(list(self._node.monitor.get_status().waiting_since))
+
+    def _publish_sole_role(self) -> None:
+        """With a standby, failover.py serves the roles, and `_sole_roles` has no client."""
+        ledger = self._node.ledger
+        setup_hash = ledger.create_reader().get_setup_hash()
+        role = create_sole_role(self._initial_record_count, ledger.record_count, setup_hash)
+        self._sole_roles.set_role(role)
 
     def _report_step(self) -> None:
         node = self._node
@@ -254,8 +265,9 @@ class Coordinator:
                 if self._session is not None:
                     await self._session.copy_router.serve_connection(connection)
                 connection.close()
-            case RoleHello():  # The client's consortium file still has a standby.
-                await RoleServer(node.options.consortium).serve_client(connection)
+            case RoleHello():
+                self._publish_sole_role()
+                await self._sole_roles.serve_client(connection)
             case _:
                 connection.refuse(
                     f"wrong role: this is the coordinator of {node.server.name}; "

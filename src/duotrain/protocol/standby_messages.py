@@ -37,10 +37,10 @@ class CoordinatorRole(BaseMessage, frozen=True):
         is_elected: The banks have elected it in that term.
         candidate_record_count: The length of its chain while it asks for votes, or else None.
         is_taking_over: It was elected after losing the other coordinator, and no step has followed.
-        record_count: The length of its chain while it is linked, or else None.
+        record_count: The length of its chain while it is linked or has no standby, or else None.
         link_term_number: The term that it shares with the other while they are linked, or else 0.
         setup_hash: That of its chain's first record, or empty.
-        is_current: It is linked, and has committed since any sign that either one lost its disk.
+        is_current: It is linked or has no standby, and has committed since any possible restore.
     """
 
     replica_index: ReplicaIndex = 0
@@ -95,7 +95,10 @@ class ChainPosition(msgspec.Struct, frozen=True):
 
 
 class ReplicaState(BaseMessage, frozen=True):
-    """Each one's first message. The fields from chain to is_active rank the two, in order."""
+    """Each one's first message. The fields from chain to is_active rank the two, in order.
+
+    was_linked: This process has been linked before, so its disk has not been restored since.
+    """
 
     term_number: Index
     chain: ChainPosition
@@ -104,6 +107,7 @@ class ReplicaState(BaseMessage, frozen=True):
     was_elected: bool
     is_active: bool
     min_current_record_count: Index = 0
+    was_linked: bool = False
 
 
 class ChainComparison(BaseMessage, frozen=True):

@@ -31,7 +31,7 @@ class VoteSource(Protocol):
 class CoordinatorFinder:
     """If the server has a standby, an idle connection to each coordinator reports its role.
 
-    voter is None unless this node votes in the server's elections.
+    voter is None unless this node votes in either server's elections.
     """
 
     def __init__(self, endpoint: Endpoint, server: Server, voter: VoteSource | None = None) -> None:
@@ -56,7 +56,8 @@ class CoordinatorFinder:
 
     def list_loops(self) -> list[Awaitable[None]]:
         """Return the coroutines that must run beside `connect_active`."""
-        addresses = () if self._server.standby is None else self._server.coordinators
+        needs_roles = self._server.standby is not None or self._voter is not None
+        addresses = self._server.coordinators if needs_roles else ()
         loops: list[Awaitable[None]] = [self._watch_role(address) for address in addresses]
         return loops if self._voter is None else [*loops, self._send_votes(self._voter)]
 

@@ -19,12 +19,15 @@ from duotrain.system.concurrency import create_thread_pool
 def create_finders(
     options: NodeOptions, endpoint: Endpoint, heads: SiloHeadStore, replica_index: int
 ) -> list[CoordinatorFinder]:
-    """Return one per server. Only replica 0 votes, because two replicas could vote differently."""
+    """Return one per server. Only replica 0 votes, because two replicas could vote differently.
+
+    A voter also hears a sole coordinator, to catch up for the other server's elections.
+    """
     servers = options.consortium.servers
-    machine = VoteMachine(any(server.standby is None for server in servers))
+    is_voter = any(server.standby is not None for server in servers) and not replica_index
+    machine = VoteMachine()
     finders: list[CoordinatorFinder] = []
     for server_index, server in enumerate(servers):
-        is_voter = server.standby is not None and not replica_index
         voter = Voter(options, server_index, heads, machine) if is_voter else None
         finders.append(CoordinatorFinder(endpoint, server, voter))
     return finders

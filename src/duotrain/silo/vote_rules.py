@@ -7,9 +7,9 @@ bank receives proves nothing, because a replaced coordinator has records too. No
 coordinator, because banks that had lost their votes may have elected it.
 
 A linked pair that has lost a disk can lack records too. So it counts for the other server's
-election only while no lost disk is evident: the pair is current, the bank has a head, and the
-candidate's chain is not much longer than the pair's. A pair does not report each record, so that
-comparison ends once the head advances: both servers have then synchronized their chains.
+election only if the pair is current, the bank has a head, and the candidate has the pair's records
+and not many more. A pair does not report each record, so that upper limit ends once the head
+advances: both servers have then synchronized their chains. A sole coordinator counts as a pair.
 """
 
 from collections.abc import Collection
@@ -34,9 +34,7 @@ class SeenChain(NamedTuple):
 class VoteMachine:
     """One per process, for both servers. `roles` are those of a server's connected coordinators."""
 
-    def __init__(self, has_sole_coordinator: bool) -> None:
-        self._has_sole_coordinator = has_sole_coordinator
-        """Some server has no standby, so its coordinator has every record and no chain can fork."""
+    def __init__(self) -> None:
         self._min_record_counts: tuple[int, ...] | None = None
         """What a candidate of each server must have, once this process has caught up."""
         self._linked_indexes: frozenset[int] = frozenset()
@@ -54,14 +52,16 @@ class VoteMachine:
     ) -> None:
         """Call after each new role. A paused coordinator can have been replaced while its link
         still seems open, so both must report it."""
-        self._has_sole_coordinator |= any(role.term_number is None for role in roles)
-        linked_roles = [r for r in roles if r.link_term_number and self.is_own_run(r, seen)]
+        roles = [role for role in roles if self.is_own_run(role, seen)]
+        witnesses = [role for role in roles if role.term_number is None]
+        linked_roles = [role for role in roles if role.link_term_number]
         if len(linked_roles) == 2 and len({role.link_term_number for role in linked_roles}) == 1:
-            role = max(linked_roles, key=lambda role: role.is_active)
+            self._linked_indexes |= {server_index}
+            witnesses = [max(linked_roles, key=lambda role: role.is_active)]
+        for role in witnesses:
             # The helper confirms a record first, so the other server can have one less.
             counts = [(role.record_count or 0) - (index != server_index) for index in range(2)]
             self._min_record_counts = tuple(map(max, counts, self._min_record_counts or (0, 0)))
-            self._linked_indexes |= {server_index}
             self._has_current_pair |= role.is_current
             self._setup_hash = self._setup_hash or role.setup_hash
 
@@ -90,14 +90,13 @@ class VoteMachine:
             has_head = seen.record_count > 0 or seen.is_rewinding
             pair_record_count = self._min_record_counts[1 - server_index]
             is_similar = record_count <= pair_record_count + MAX_RECORD_COUNT_DIFFERENCE
+            is_current = record_count >= pair_record_count and (is_similar or seen.has_advanced)
             has_witness = server_index in self._linked_indexes or (
-                self._has_current_pair and has_head and (is_similar or seen.has_advanced)
+                self._has_current_pair and has_head and is_current
             )
             is_new = role.term_number == 0 or record_count == 0  # It was never linked, or is empty.
             has_records = record_count >= self._min_record_counts[server_index]
             if has_witness or is_new or not has_records:
                 return has_records
-        if self._has_sole_coordinator:
-            return seen.is_rewinding or seen.record_count > 0 or record_count <= 1
         is_start = seen.is_rewinding or record_count == 0
         return is_start and role.replica_index == 0 and role.term_number == 0

@@ -62,7 +62,11 @@ def test_replaced_coordinator_at_an_early_release_hides_no_restore(tmp_path):
             reservations.enter_context(reserve_port(int(port)))
         shutil.copytree(directory, tmp_path / "backup")
         assert run_nodes(directory, commands, 20, None, 120) == [0, 0]
-        assert run_nodes(directory, commands, 40, "orchestrator", 120) == [0, 0]
+        # An empty coordinator follows orchestrator.1, and the original directory stays at step 20.
+        (directory / "orchestrator").rename(tmp_path / "replaced")
+        assert run_nodes(directory, commands, 40, None, 120) == [0, 0]
+        shutil.rmtree(directory / "orchestrator")
+        (tmp_path / "replaced").rename(directory / "orchestrator")
         for name in commands:
             if name.startswith(("helper", "bank")) and "/" not in name:
                 shutil.rmtree(directory / name)

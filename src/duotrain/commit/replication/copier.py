@@ -35,8 +35,11 @@ class Mirror(Protocol):
     async def probe_standby(self) -> None:
         """Return once the standby shows that it still follows. Otherwise raise SessionError."""
 
-    async def check_active_role(self) -> None:
-        """Return once no takeover can have replaced this coordinator, or raise SessionError."""
+    async def check_active_role(self, surplus_record_count: int) -> None:
+        """Return once no takeover can have replaced this coordinator, or raise SessionError.
+
+        surplus_record_count is the number of its confirmed records that the other server lacks.
+        """
 
     async def fetch_entries(self, start_index: int) -> list[Entry]:
         """Return a batch of a connected standby's intact entries, or []."""

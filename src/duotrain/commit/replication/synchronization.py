@@ -102,9 +102,9 @@ class Synchronization:
         if store.damage is not None:
             await self._repair_chain()
         await self._check_prefix(own, peer)
-        if self._mirror is not None and own.confirmed_count > peer.confirmed_count + 1:
+        if self._mirror is not None:
             # With a replaced coordinator's records, a restored server would seem current to banks.
-            await self._mirror.check_active_role()
+            await self._mirror.check_active_role(own.confirmed_count - peer.confirmed_count)
         with closing(store.create_spool(store.get_head())) as spool:
             await self._copy_chain(own, peer, spool)
 

@@ -6,6 +6,7 @@ The seeds of a final plan's sum wait for the standby too, so a takeover gives no
 """
 
 import asyncio
+import contextlib
 import math
 from collections.abc import Callable
 from typing import NamedTuple
@@ -93,13 +94,22 @@ class LogSender:
             )
         await self._link.probe_replica()
 
-    async def check_active_role(self) -> None:
-        """After a pause, a replaced coordinator is linked until its timeout."""
-        if self._terms.is_alone or (self._terms.end_hash is not None and self._terms.is_end_final):
-            return
-        if self._link is None:
-            raise SessionError("This server's other coordinator may have taken over.")
-        await self._link.probe_replica()
+    async def check_active_role(self, surplus_record_count: int) -> None:
+        """After a pause, a replaced coordinator is linked until its timeout.
+
+        One that only announces an end commits nothing, so the other server may copy one record.
+        """
+        terms = self._terms
+        while not terms.is_alone:
+            if terms.end_hash is not None and (terms.is_end_final or surplus_record_count <= 1):
+                return
+            if self._link is not None:
+                with contextlib.suppress(SessionError):
+                    await self._link.probe_replica()
+                    return
+            elif terms.end_hash is not None:
+                raise SessionError("This server's other coordinator may have taken over.")
+            await self._changes.wait_for_change()
 
     async def fetch_entries(self, start_index: int) -> list[Entry]:
         return [] if self._link is None else await self._link.fetch_entries(start_index)

@@ -13,11 +13,11 @@ Disks can be lost or restored, so four further rules limit the harm of a wrong e
 
 - Two chains of which neither is a prefix of the other form no link, unless a rewind separates them.
 - A coordinator that is neither linked nor alone accepts no client. One that is not alone probes
-  its link before a server that has lost records may copy them.
+  its link before it synchronizes with the other server.
 - Only a linked coordinator reports that a record is lost. Any other resigns until it is linked.
-- If two coordinators link with different terms or chains, one may have lost a disk on which it was
-  elected. They are *current* only after a further commit, which the other server must confirm.
-  A longer chain at the coordinator that was elected in their common term shows no lost disk.
+- A restart looks like a restore. So after the restart of either coordinator, or if they link with
+  different terms or chains, one may have lost a disk on which it was elected. They are *current*
+  only after a further commit, which the other server must confirm. So is a sole coordinator.
 
 No rule depends on a clock. tests/simulation/election_model.py explores every schedule of a bounded
 model, and journal/election-rules.md has the argument.
@@ -71,6 +71,19 @@ def choose_link_action(
     return "follow" if is_prefix else "discard"
 
 
+def compute_min_current_count(record_count: int) -> int:
+    """Return the chain length that shows a new commit. The next record may be an earlier one."""
+    return record_count + 2 if record_count else 1
+
+
+def create_sole_role(
+    initial_record_count: int, record_count: int, setup_hash: bytes
+) -> CoordinatorRole:
+    """Return the role of a coordinator without a standby, which started at initial_record_count."""
+    is_current = record_count >= compute_min_current_count(initial_record_count)
+    return CoordinatorRole(record_count=record_count, setup_hash=setup_hash, is_current=is_current)
+
+
 def create_link_term(own: ReplicaState, other: ReplicaState, is_leader: bool) -> StoredTerm:
     """The leader may store its term only after the follower has."""
     min_count = max(own.min_current_record_count, other.min_current_record_count)
@@ -79,8 +92,9 @@ def create_link_term(own: ReplicaState, other: ReplicaState, is_leader: bool) ->
     # An intact standby's chain differs by at most one record, and so can the other server's.
     # A coordinator that was elected in their common term has continued without the other.
     has_expected_length = longer_count <= shorter_count + 1 or longer.was_elected
-    if not (shorter_count and has_expected_length and own.term_number == other.term_number):
-        min_count = max(min_count, longer_count + 2 if longer_count else 1)
+    is_reconnection = own.was_linked and other.was_linked and own.term_number == other.term_number
+    if not (shorter_count and has_expected_length and is_reconnection):
+        min_count = max(min_count, compute_min_current_count(longer_count))
     number = max(own.term_number, other.term_number) + 1
     return StoredTerm(number, is_candidate=is_leader, min_current_record_count=min_count)
 
@@ -99,6 +113,7 @@ class TermMachine:
         """The run's last record, once this coordinator is active only to announce the end."""
         self.is_end_final = False
         """Otherwise `end_hash` is an early release, which the other coordinator may have passed."""
+        self._was_linked = False
         self._replica_index = replica_index
         self._silo_count = silo_count
         self._responsive_indexes: frozenset[int] = frozenset()
@@ -118,7 +133,7 @@ class TermMachine:
         number = max([self.term.number, *filter(self._has_majority_reached, numbers)])
         term = self.term
         flags = self.is_alone, term.is_candidate, term.was_elected, self.is_active
-        return ReplicaState(number, chain, *flags, term.min_current_record_count)
+        return ReplicaState(number, chain, *flags, term.min_current_record_count, self._was_linked)
 
     def create_role(self, chain: ChainPosition, may_ask_for_votes: bool) -> CoordinatorRole:
         """A bank answers each role with its vote. A coordinator that gets no majority of those
@@ -180,6 +195,7 @@ class TermMachine:
     def enter_term(self, term: StoredTerm, is_linked: bool) -> None:
         """Apply a result of `count_votes` or, with is_linked, of `create_link_term`."""
         self.term, self.is_linked = term, is_linked
+        self._was_linked |= is_linked
         self.has_resigned &= not is_linked
         self.is_active = self.is_alone = term.is_candidate and not self.has_resigned
         self.is_elected = self.is_active and term.was_elected
