@@ -41,7 +41,7 @@ and a shortened list unseals noise. The second moment still continues. It is a m
 | A count per queue | One message may have 1 GiB, and the sender chooses the queues' keys |
 | Stop reading from the connection | The message that a task needs can be behind the others, so honest runs would deadlock |
 | A fixed size, or one from the job | A worker's honest material reaches many GB with a large batch and wide layers. Too low a limit makes such a job retry forever |
-| **Half of the process's memory, over all its queues** | Chosen. Several processes can still exhaust one machine |
+| **Half of the process's memory, over all its queues** | Chosen. It later got a [limit for the machine](bugs/unused-messages-exhaust-a-machine.md) |
 
 With the limit at 20 MB, a worker sent 60 MiB of unused words to its peer, and in another run to a bank. Each refused the connection, and both runs
 gave the reference's result. On a loaded core, a `put` and a `get` take 1.8 µs for an array and 3.6 µs for a tuple, against 0.7 before.

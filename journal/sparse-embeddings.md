@@ -112,6 +112,6 @@ The table is for 150 steps each of 100, 2,000 and 4,096 distinct categories, at 
 | **Spin on the thread's processor time** | 22.4, 20.6, 23.5 | 0.47 | 0.51 | 14.65 for all three |
 
 Spinning costs a bank up to 13 ms of processor time per step, during which its event loop was already blocked. It is still not constant-time: the calibration is taken once, and
-cache effects outlast the padded region. A decoder with a fixed number of passes over all cells would remove the first, and was not built.
+cache effects outlast the padded region. A decoder with a fixed number of passes over all cells removes the first, and [was built later](bugs/category-count-in-reply-times.md#a-slowdown-that-the-probe-misses).
 
 Checkpoints and snapshots later got [one slice of the tables each](table-slices.md).

@@ -1,6 +1,6 @@
 # A bank's reply time shows the number of categories
 
-**Status.** Open for a slowdown that the probe misses, and otherwise fixed.
+**Status.** Fixed.
 
 **Found by.** The review of sparse embeddings.
 
@@ -44,7 +44,27 @@ With the calibration under that load, overruns were at most 0.6% either way. The
 
 **Test.** `test_reply_times_hide_the_categories_after_the_processor_slows_down`.
 
-## What remains
+## A slowdown that the probe misses
 
-The overruns above are still the leak, and neither a larger margin nor a decoder with a fixed number of passes has been tried. So it is an open bug, and no limit of the design.
-`test_reply_times_hide_the_categories_after_a_slowdown_that_the_probe_misses` slows only the decoding, and is expected to fail.
+**Cause.** Padding only hides work that fits into it. The work itself still followed the number of categories, so every overrun showed a batch with many.
+
+**Fix.** The work no longer depends on that number. The decoder runs seven rounds. Each tests every cell and peels a sixth of the capacity, and dummy entries of 0 at random cells fill the round.
+So dummies need no count in advance, and never enter the sketch's failure bound. The result has the capacity's rows, and the optimizer updates them all, after which a mask restores the dummy rows.
+Only the decoding and the optimizer keep their padding, for cache effects. Models and digests are unchanged.
+
+Medians of about 115 steps each of `large-table`, in processor ms, at a load of up to 36 on 32 cores:
+
+| Distinct categories of 4,096 | 1 | 512 | 2,048 | 4,096 | AUC, 1 against 4,096 |
+|---|---|---|---|---|---|
+| Decoding, as after an overrun, two runs | 8.0, 8.3 | 8.0, 8.6 | 8.1, 8.4 | 8.3, 8.5 | 0.58, 0.56 |
+| Update, the same | 5.7, 6.0 | 5.6, 6.0 | 5.6, 6.0 | 5.7, 6.0 | 0.48, 0.48 |
+| Decoding with its padding | 10.8 | 10.8 | 10.9 | 10.9 | 0.51 |
+| Update with its padding | 6.8 | 6.8 | 6.8 | 6.8 | 0.55 |
+
+An overrun now shows up to 3% of the decoding, where it showed a factor of 8. One of 4,258 full sketches, with capacities of 32 to 65,536, needed an eighth round.
+
+**Failed attempt.** With the same dummy entries in every round, their cells stayed in the cache, and the AUC without padding was 0.69. Each round now draws its own.
+
+**Cost.** None: 17.7 ms per step, against 19.7 ms before.
+
+**Test.** `test_reply_times_hide_the_categories_after_a_slowdown_that_the_probe_misses`, and `tests/unit/nn/test_sketch.py::test_array_sizes_do_not_depend_on_the_number_of_indexes`.

@@ -206,17 +206,18 @@ class SiloModel:
             sketch.add_distinct_rows(gradient_sum[span], self._job.training.get_total_step(step))
         return gradient_sum
 
-    def decode_sparse_gradient(self, gradient_sum: Words, step: int) -> tuple[Words, Words]:
-        """Return the elements of the sparse tables' rows that occur, counted from `dense_size`,
-        and their gradients. Raise RangeError if a sketch does not decode."""
-        indexes, values = [np.empty(0, np.int64)], [np.empty(0, np.int64)]
+    def decode_sparse_gradient(self, gradient_sum: Words, step: int) -> tuple[Words, Words, Words]:
+        """Return the elements of the decoded rows, counted from `dense_size`, their gradients, and
+        1 for each that is no dummy. Raise RangeError if a sketch does not decode."""
+        indexes, values, flags = ([np.empty(0, np.int64)] for _ in range(3))
         for _, table, span, sketch in self._sparse_columns:
             rows = sketch.decode_rows(gradient_sum[span], self._job.training.get_total_step(step))
             width = rows.gradients.shape[1]
             starts = table.start - self.dense_size + width * rows.indexes
             indexes.append((starts[:, None] + np.arange(width)).ravel())
             values.append(rows.gradients.ravel())
-        return np.concatenate(indexes), np.concatenate(values)
+            flags.append(rows.is_present.astype(np.int64).repeat(width))
+        return np.concatenate(indexes), np.concatenate(values), np.concatenate(flags)
 
     def _encode_rows(self, weights: Words, rows: Rows) -> Words:
         numeric = append_bins(rows.numeric, self._job.data.bin_count)

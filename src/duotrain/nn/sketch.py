@@ -4,6 +4,9 @@ Sketches add up modulo 2**64, so the silo sum carries them like any gradient. A 
 draws two secret uniform words (a, b), and adds (a, b, a * index, b * index, gradient) to one cell
 of each of HASH_COUNT subtables. The sums of a and b over a category's rows are uniform whatever
 their number, so the sketch hides how often a category occurs. See journal/sparse-embeddings.md.
+
+The servers see when a bank replies. So every array of a decoding has a size that depends only on
+the capacity, and dummy rows replace the categories that a batch lacks.
 """
 
 from typing import NamedTuple
@@ -27,13 +30,17 @@ from duotrain.ring.types import Words
 
 _INDEX_MASK = MAX_SPARSE_PARAMETER_COUNT - 1
 _NEWTON_STEP_COUNT = 4  # An odd word is its own inverse in 3 bits, and each step doubles that.
+_ROUND_COUNT = 7
+"""Peeling a full sketch takes one round less, unless a round finds too few pure cells."""
+_POSITION_BITS = 32
 
 
 class SparseRows(NamedTuple):
-    """Distinct row indexes in ascending order, and the gradient of each row."""
+    """Distinct rows: those of the batch in ascending order, then dummies with a gradient of 0."""
 
     indexes: Words
     gradients: Words
+    is_present: NDArray[np.bool_]
 
 
 class Sketch:
@@ -61,35 +68,55 @@ class Sketch:
         self.add_rows(words, step, indexes, np.ones(shape, np.int64))
 
     def decode_rows(self, words: Words, step: int) -> SparseRows:
-        """Return the sums by index, or raise RangeError.
+        """Return the sums by index, in at least `capacity` rows, or raise RangeError.
 
         Only the headers decide the outcome. Otherwise a server could add a gradient to the cells
         of a category, and learn from the outcome whether that category occurs.
         """
         words, keys = words.copy(), self._derive_keys(step)
         cells = words.reshape(-1, self._cell_size)
-        index_arrays, entry_arrays = [words[:0]], [cells[:0]]
-        candidates, decoded_count = np.arange(len(cells)), 0
+        hashes = np.arange(len(cells))
+        index_arrays: list[Words] = []
+        entry_arrays, decoded_count = [], 0
         while decoded_count <= len(cells):  # In an intact sketch, each index empties a cell.
-            positions, indexes = _find_pure_cells(cells[candidates, :HEADER_WORD_COUNT])
-            indexes, first_positions = np.unique(indexes, return_index=True)
-            if not indexes.size:
-                break
-            entries = cells[candidates[positions[first_positions]]]
-            cell_indexes = self._find_cells(keys, indexes)
-            self._add_entries(words, cell_indexes, -entries)
-            candidates = np.flatnonzero(np.bincount(cell_indexes.ravel()))
+            hashes = hash_words(keys[0], hashes)
+            indexes, entries = self._select_entries(cells, hashes)
+            self._add_entries(words, self._find_cells(keys, indexes), -entries)
             index_arrays.append(indexes)
             entry_arrays.append(entries)
-            decoded_count += len(indexes)
-        indexes, positions = np.unique(np.concatenate(index_arrays), return_index=True)
-        is_valid = len(indexes) == decoded_count and indexes.max(initial=0) < self._row_count
-        if not is_valid or cells[:, :HEADER_WORD_COUNT].any():
+            decoded_count += (count := np.count_nonzero(indexes <= _INDEX_MASK))
+            if len(index_arrays) >= _ROUND_COUNT and not (count and _count_header_words(cells)):
+                break
+        indexes, positions = _sort_indexes(np.concatenate(index_arrays))
+        is_present = (indexes < self._row_count) & _find_first_indexes(indexes)
+        is_valid = np.count_nonzero(is_present) == decoded_count
+        if not is_valid or _count_header_words(cells):
             raise RangeError(
                 f"the summed gradient of {self._name} does not decode, which by chance happens in "
                 f"under one of 2**{FAILURE_BITS} steps; have the servers checked, and change seed"
             )
-        return SparseRows(indexes, np.concatenate(entry_arrays)[positions, HEADER_WORD_COUNT:])
+        stride = max(1, self._row_count // self._capacity)
+        dummy_indexes = np.arange(self._capacity) * stride + hashes[: self._capacity] % stride
+        is_absent = indexes.take(indexes.searchsorted(dummy_indexes), mode="clip") != dummy_indexes
+        selected = np.flatnonzero(np.append(is_present, is_absent))
+        selected = selected[: max(self._capacity, decoded_count)]
+        is_present = selected < len(indexes)
+        entries = np.concatenate(entry_arrays)[positions.take(selected, mode="wrap")]
+        gradients = entries[:, HEADER_WORD_COUNT:] * is_present[:, None]
+        return SparseRows(np.append(indexes, dummy_indexes)[selected], gradients, is_present)
+
+    def _select_entries(self, cells: Words, hashes: Words) -> tuple[Words, Words]:
+        """Return one round's distinct indexes and their entries.
+
+        Indexes above _INDEX_MASK with entries of 0 fill the round if too few cells are pure.
+        """
+        is_pure, indexes = _find_pure_cells(cells[:, :HEADER_WORD_COUNT])
+        dummy_indexes = (hashes & _INDEX_MASK) + _INDEX_MASK + 1
+        indexes, positions = _sort_indexes(dummy_indexes + (indexes - dummy_indexes) * is_pure)
+        size = -(-self._capacity // (_ROUND_COUNT - 1))
+        selected = np.flatnonzero(_find_first_indexes(indexes))[:size]
+        positions = positions[selected]
+        return indexes[selected], cells[positions] * is_pure[positions, None]
 
     def _derive_keys(self, step: int) -> list[int]:
         return [
@@ -110,16 +137,30 @@ class Sketch:
             np.add.at(words, flat_indexes.ravel(), entries.ravel())
 
 
-def _find_pure_cells(headers: Words) -> tuple[NDArray[np.intp], Words]:
-    """Return the positions of the headers (a, b, a * index, b * index), and their indexes."""
-    (positions,) = np.nonzero(headers[:, 0] | headers[:, 1])
-    a, b, a_product, b_product = np.ascontiguousarray(headers[positions].T).view(np.uint64)
-    lowest_bits = (a | b) & -(a | b)
-    uses_a = (a & lowest_bits) != 0
-    odd_factors = np.where(uses_a, a, b) // lowest_bits
+def _count_header_words(cells: Words) -> int:
+    return int(np.count_nonzero(cells[:, :HEADER_WORD_COUNT] != 0))
+
+
+def _sort_indexes(indexes: Words) -> tuple[Words, Words]:
+    """Return the sorted indexes, and the original position of each."""
+    keys = np.sort(indexes << _POSITION_BITS | np.arange(len(indexes)))
+    return keys >> _POSITION_BITS, keys & 2**_POSITION_BITS - 1
+
+
+def _find_first_indexes(sorted_indexes: Words) -> NDArray[np.bool_]:
+    return np.append(True, sorted_indexes[1:] != sorted_indexes[:-1])
+
+
+def _find_pure_cells(headers: Words) -> tuple[NDArray[np.bool_], Words]:
+    """Return whether each header is (a, b, a * index, b * index), and that index."""
+    a, b, a_product, b_product = np.ascontiguousarray(headers.T).view(np.uint64)
+    factor_bits = a | b
+    lowest_bits = factor_bits & -factor_bits
+    shifts, uses_a = np.bitwise_count(lowest_bits - 1), (a & lowest_bits) != 0
+    odd_factors = b + (a - b) * uses_a >> shifts
     inverses = odd_factors
     for _ in range(_NEWTON_STEP_COUNT):
         inverses = inverses * (2 - odd_factors * inverses)
-    indexes = np.where(uses_a, a_product, b_product) // lowest_bits * inverses & _INDEX_MASK
-    is_pure = (a * indexes == a_product) & (b * indexes == b_product)
-    return positions[is_pure], indexes[is_pure].view(np.int64)
+    indexes = (b_product + (a_product - b_product) * uses_a >> shifts) * inverses & _INDEX_MASK
+    is_pure = (a * indexes == a_product) & (b * indexes == b_product) & (factor_bits != 0)
+    return is_pure, indexes.view(np.int64)

@@ -14,6 +14,9 @@ from duotrain.system.resources import read_memory_limits
 ITEM_BYTES = 1024
 """The memory of a queue's entry, without its content."""
 DEFAULT_LIMIT_BYTES = 2**32
+CHECK_INTERVAL_BYTES = 2**26
+"""A process that holds more reads the available memory each time that it has added this much."""
+RESERVE_FRACTION = 1 / 16
 
 _encoder = msgspec.msgpack.Encoder(enc_hook=lambda _: None)
 
@@ -38,6 +41,7 @@ class Backlog:
     """
 
     _process_bytes = [0]  # noqa: RUF012
+    _unchecked_bytes = 0
 
     def __init__(self) -> None:
         self._byte_count = 0
@@ -48,16 +52,36 @@ class Backlog:
     def add_item(self, item: object) -> int:
         """Return the item's bytes, with which `remove_bytes` is faster than `remove_item`."""
         byte_count = ITEM_BYTES + _count_bytes(item)
-        if self._process_bytes[0] + byte_count > read_backlog_limit():
+        if self._describe_excess(byte_count):
             gc.collect()  # A closed attempt's queues may be part of a reference cycle.
-            if self._process_bytes[0] + byte_count > read_backlog_limit():
+            if limit := self._describe_excess(byte_count):
                 raise BacklogFullError(
-                    f"the receiver's unused messages exceed {read_backlog_limit() / 1e9:,.1f} GB, "
-                    "half of its memory; add memory or workers, or lower batch_size"
+                    f"the receiver's unused messages exceed {limit}; add memory or workers, or "
+                    "lower batch_size"
                 )
         self._byte_count += byte_count
         self._process_bytes[0] += byte_count
         return byte_count
+
+    @classmethod
+    def _describe_excess(cls, added_bytes: int) -> str | None:
+        """Return the limit that added_bytes would exceed, or None.
+
+        The available memory also covers the machine's other processes. Once it is below the
+        reserve, a process may hold only as much as is available, so together they leave some.
+        """
+        total_bytes = cls._process_bytes[0] + added_bytes
+        if total_bytes > read_backlog_limit():
+            return f"{read_backlog_limit() / 1e9:,.1f} GB, half of its memory"
+        cls._unchecked_bytes += added_bytes
+        if min(total_bytes, cls._unchecked_bytes) < CHECK_INTERVAL_BYTES:
+            return None
+        if limits := read_memory_limits():
+            memory_bytes, available_bytes = limits
+            if available_bytes < min(total_bytes, RESERVE_FRACTION * memory_bytes):
+                return f"the {available_bytes / 1e9:,.1f} GB of memory that are still available"
+        cls._unchecked_bytes = 0
+        return None
 
     def remove_item(self, item: object) -> None:
         self.remove_bytes(ITEM_BYTES + _count_bytes(item))

@@ -263,10 +263,8 @@ def compute_silo_squares(
     """Return the dealer's input to `compute_clip_factor`. Pass sparse_values if already decoded."""
     if model.has_sketches:
         if sparse_values is None:
-            _, sparse_values = model.silo.decode_sparse_gradient(silo_sum, step)
+            sparse_values = model.silo.decode_sparse_gradient(silo_sum, step)[1]
         silo_sum = np.append(silo_sum[: model.silo.dense_size], sparse_values)
-        # A fixed length, so that the time does not show the number of categories.
-        silo_sum = np.pad(silo_sum, (0, max(0, model.silo.gradient_size - len(silo_sum))))
     return _get_clipper(model).sum_plain_squares(silo_sum, model.silo.gradient_fraction_bits)
 
 

@@ -23,10 +23,11 @@ PROBE_ELEMENT_COUNT, PROBE_REPEAT_COUNT = 2048, 3
 
 
 class SparseGradient(NamedTuple):
-    """The gradient of the rows that occur in a batch. indexes are elements of all tables."""
+    """The gradient of a batch's rows and of dummy rows. indexes are elements of all tables."""
 
     indexes: Words
     values: Words
+    is_present: Words
 
 
 class TableUpdate(NamedTuple):
@@ -38,7 +39,7 @@ class TableUpdate(NamedTuple):
 
 
 class _Durations(NamedTuple):
-    """Processor seconds for a batch of distinct categories. Writing rows costs about an update."""
+    """Processor seconds for a batch of distinct categories."""
 
     decoding_seconds: float
     update_seconds: float
@@ -49,7 +50,8 @@ class _Durations(NamedTuple):
 class SparseTables:
     """`state` has the optimizer's rows for all tables, flattened in the order of the layout.
 
-    The servers see when a silo replies, so each method takes as long as for distinct categories.
+    The servers see when a silo replies, so dummy rows give every batch the same number of elements.
+    The padding hides the remaining differences, such as those of cache misses.
     """
 
     def __init__(self, model: SplitModel, weights: Floats) -> None:
@@ -89,7 +91,7 @@ class SparseTables:
         """Raise RangeError if a sketch does not decode. Repeating a call costs a comparison."""
         silo = self._model.silo
         if not self._model.has_sketches:
-            return SparseGradient(silo_sum[:0], silo_sum[:0])
+            return SparseGradient(silo_sum[:0], silo_sum[:0], silo_sum[:0])
         words = silo_sum[silo.dense_size : silo.term_size]
         if self._decoded and self._decoded[0] == step and np.array_equal(self._decoded[1], words):
             return self._decoded[2]
@@ -107,18 +109,20 @@ class SparseTables:
     def _update_rows(
         self, gradient: SparseGradient, step: int, clip_factor: Words | None
     ) -> TableUpdate:
-        indexes, values = gradient
+        indexes, values, is_present = gradient
         state, checksum = self.state.take(indexes, axis=1), self.checksum
         if indexes.size:
             checksum -= _sum_hashes(indexes, state[0])
+            words = state.view(np.int64)
+            previous_words = words.copy()
             self._model.sparse_optimizer.update(state, values, step, clip_factor)
+            words ^= (words ^ previous_words) & (is_present - 1)  # Restores the dummy rows.
             checksum += _sum_hashes(indexes, state[0])
         return TableUpdate(indexes, state, checksum % 2**64)
 
     def apply_update(self, update: TableUpdate) -> None:
         if update.indexes.size:
-            with self._pad_update():
-                self.state[:, update.indexes], self.checksum = update.state, update.checksum
+            self.state[:, update.indexes], self.checksum = update.state, update.checksum
             self._mark_stale(update.indexes)
 
     def write_weights(self, weights: Words, update: TableUpdate | None = None) -> None:
@@ -133,12 +137,10 @@ class SparseTables:
                 tables[span] = _encode_weights(masters[span])
         else:
             for indexes in self._stale_indexes:
-                with self._pad_update():
-                    tables[indexes] = _encode_weights(masters[indexes])
+                tables[indexes] = _encode_weights(masters[indexes])
         self._target, self._stale_indexes, self.written_checksum = weights, [], self.checksum
         if update is not None and update.indexes.size:
-            with self._pad_update():
-                tables[update.indexes] = _encode_weights(update.state[0])
+            tables[update.indexes] = _encode_weights(update.state[0])
             self._stale_indexes, self.written_checksum = [update.indexes], update.checksum
 
     def _pad_update(self) -> contextlib.AbstractContextManager[None]:

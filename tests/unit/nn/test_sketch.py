@@ -1,6 +1,7 @@
 """Sketches add up to the exact rows, hide their counts, and fail rarely and never silently."""
 
 import math
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -46,15 +47,36 @@ def test_sum_of_sketches_decodes_to_the_exact_rows(capacity, distribution):
     expected = np.zeros((len(expected_indexes), WIDTH), np.int64)
     np.add.at(expected, positions, gradients)
     rows = sketch.decode_rows(words, STEP)
-    np.testing.assert_array_equal(rows.indexes, expected_indexes)
-    np.testing.assert_array_equal(rows.gradients, expected)
+    np.testing.assert_array_equal(rows.indexes[rows.is_present], expected_indexes)
+    np.testing.assert_array_equal(rows.gradients[rows.is_present], expected)
+    assert not rows.gradients[~rows.is_present].any()
+
+
+@pytest.mark.parametrize("row_factor", [1, 1.5, 1000])
+@pytest.mark.parametrize("capacity", [1, 2, 7, 64, 1000, 2000, 4096])
+def test_array_sizes_do_not_depend_on_the_number_of_indexes(capacity, row_factor):
+    row_count, generator = int(capacity * row_factor), np.random.default_rng(capacity)
+    sketch, shapes = Sketch("table", (row_count, WIDTH), capacity, job_seed=1), set()
+    for step, count in enumerate([1, (capacity + 1) // 2, *[capacity] * 5]):
+        words = np.zeros(sketch.size, np.int64)
+        indexes = generator.choice(row_count, count, replace=False)
+        sketch.add_rows(words, step, indexes, np.ones((count, WIDTH), np.int64))
+        with mock.patch.object(sketch, "_add_entries", wraps=sketch._add_entries) as add_entries:
+            rows = sketch.decode_rows(words, step)
+        shapes.add(tuple(call.args[2].shape for call in add_entries.call_args_list))
+        assert rows.indexes[rows.is_present].tolist() == sorted(indexes)
+        assert (
+            len(rows.indexes) == len(np.unique(rows.indexes[rows.indexes < row_count])) == capacity
+        )
+    assert len(shapes) == 1
 
 
 @pytest.mark.parametrize("factors", [(0, 3 << 38), (5 << 38, 1 << 63), (1 << 60, -1)])
 def test_one_factor_with_enough_bits_gives_the_index(factors):
     factors = np.array([factor % 2**64 for factor in factors], np.uint64).view(np.int64)
     header = np.append(factors, factors * (ROW_COUNT - 3))
-    assert sketch_module._find_pure_cells(header[None])[1].tolist() == [ROW_COUNT - 3]
+    is_pure, indexes = sketch_module._find_pure_cells(header[None])
+    assert indexes[is_pure].tolist() == [ROW_COUNT - 3]
 
 
 @pytest.mark.parametrize("count", [1, 2, 256])

@@ -1,6 +1,7 @@
 """The limit on the messages that a process has received and not yet used."""
 
 import asyncio
+import contextlib
 import gc
 from unittest import mock
 
@@ -14,8 +15,7 @@ from duotrain.protocol import messages
 from duotrain.protocol.data_messages import MaskedShare
 from duotrain.runtime.mailbox import Mailbox, Mailboxes
 from duotrain.system import backlog
-from duotrain.system.backlog import read_backlog_limit
-from duotrain.system.resources import read_memory_limits
+from duotrain.system.resources import MemoryLimits
 
 PAYLOAD = np.zeros(2**14, np.int64)
 CAPACITY = 10
@@ -90,6 +90,42 @@ def test_messages_of_the_commit_protocol_count():
         asyncio.run(send_requests())
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=True, reason="each process has its own limit")
-def test_unused_messages_of_three_processes_fit_in_their_machines_memory():
-    assert 3 * read_backlog_limit() <= read_memory_limits().total_bytes
+MEMORY_BYTES = 2**33
+
+
+def fill_machine(monkeypatch, message_bytes, process_indexes, used_bytes=0):
+    """Offer one message per index, and return each process's bytes on a simulated machine."""
+    processes = [
+        type("ProcessBacklog", (backlog.Backlog,), {"_process_bytes": [0], "_unchecked_bytes": 0})()
+        for _ in range(max(process_indexes) + 1)
+    ]
+
+    def list_byte_counts():
+        return [process._process_bytes[0] for process in processes]
+
+    def read_memory_limits():
+        return MemoryLimits(MEMORY_BYTES, MEMORY_BYTES - used_bytes - sum(list_byte_counts()))
+
+    monkeypatch.setattr(backlog, "read_memory_limits", read_memory_limits)
+    monkeypatch.setattr(backlog, "read_backlog_limit", lambda: MEMORY_BYTES // 2)
+    monkeypatch.setattr(backlog, "gc", mock.Mock())
+    for index in process_indexes:
+        with contextlib.suppress(backlog.BacklogFullError):
+            processes[index].add_item(np.broadcast_to(np.uint8(0), message_bytes))
+    return list_byte_counts()
+
+
+@pytest.mark.parametrize("is_concurrent", [False, True])
+@pytest.mark.parametrize("message_bytes", [2**20, 2**24, 2**28])
+def test_unused_messages_of_three_processes_fit_in_their_machines_memory(
+    monkeypatch, message_bytes, is_concurrent
+):
+    indexes = [0, 1, 2] * (MEMORY_BYTES // message_bytes)
+    indexes = indexes if is_concurrent else sorted(indexes)
+    assert sum(fill_machine(monkeypatch, message_bytes, indexes)) <= MEMORY_BYTES
+
+
+@pytest.mark.parametrize(("available_bytes", "message_count"), [(2**32, 3000), (2**28, 100)])
+def test_messages_are_accepted_on_a_busy_machine(monkeypatch, available_bytes, message_count):
+    counts = fill_machine(monkeypatch, 2**20, [0] * message_count, MEMORY_BYTES - available_bytes)
+    assert counts == [message_count * (2**20 + backlog.ITEM_BYTES)]

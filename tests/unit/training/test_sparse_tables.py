@@ -213,7 +213,6 @@ def test_reply_times_hide_the_categories_after_the_processor_slows_down(tmp_path
     assert durations[0] == durations[1] == durations[2]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the probe times only the optimizer")
 def test_reply_times_hide_the_categories_after_a_slowdown_that_the_probe_misses(
     tmp_path, monkeypatch
 ):
