@@ -4,8 +4,11 @@ import json
 
 import pytest
 
-from cluster.compatibility.archives import extract_run
+from cluster.compatibility.archives import RUNS, extract_run
+from duotrain.config.consortium import load_consortium
+from duotrain.net.identities.identity import load_identity
 from support.cluster_harness import create_table, create_workspace
+from support.fault_injection import runner
 from support.fault_injection.runner import create_run
 from support.release_harness import (
     CONSENT_FLAG,
@@ -139,3 +142,17 @@ def test_stored_run_without_class_counts_has_no_histogram(tmp_path):
     assert "roc_auc" in workspace.run_cluster()["validation"]
     entry = json.loads((workspace.run_directory / OTHER_NAME / "validation.jsonl").read_text())
     assert len(entry["curve"]["recall"]) == 1
+
+
+def test_stored_private_run_compares_its_class_counts(tmp_path, monkeypatch):
+    monkeypatch.setattr(runner, "generate_identity", lambda _, directory: load_identity(directory))
+    workspace = extract_run(name := "0c1e8b0/server_only_interrupted", tmp_path)
+    run_id = load_consortium(workspace.run_directory / "consortium.toml").run.id
+    with create_run(workspace) as run:
+        run.set_run_table(id=run_id)
+        run.control.set_release_minimums(class_row_count=100)
+        run.nodes[REFUSING_NAME].flags[CONSENT_FLAG] = None
+        assert "training rows of each class" in expect_halt(run, None, REFUSING_NAME)
+        assert list_steps(run, "step")[-1] == RUNS[name]["stop_step"]
+        run.nodes[REFUSING_NAME].flags[CONSENT_FLAG] = True
+        assert release_model(run, None)["model_digest"] == RUNS[name]["final_digest"]
