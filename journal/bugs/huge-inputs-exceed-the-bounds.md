@@ -1,6 +1,6 @@
 # Rows with huge inputs can put the true metric outside its bounds
 
-**Status.** Open, after one failed attempt.
+**Status.** Open, after two failed attempts.
 
 **Found by.** A reading of the manual of 0c1e8b0, which stated it as a limit.
 
@@ -24,6 +24,23 @@ training rows. A heavy-tailed column was lognormal with sigma 2, capped at 4,000
 No row of these jobs was outside its margin, so today's bounds held in all five. The threshold widened them up to 37 times, and early stopping decides
 nothing from wide bounds. It also guarantees nothing, because a smaller norm with large weights can exceed the margin, and it shows every bank the
 number of extreme fraud rows. It was not adopted.
+
+**Second failed attempt.** Each row gets its own margin: today's, times its norm over 32 if that is larger. The bounds then need two more histograms, with every row moved against and toward its label.
+A prototype computed the bounds of average precision without bins, for 100,000 unstandardized rows with 702 positive ones and 1,500 Adam steps. The last column is for an equal model:
+the last hidden layer divided by 14 to 55, and the output layer multiplied by that, within the weight limit.
+
+| Hidden layers of 16 | One input | Exact | Today's margin | Margin by norm | Rows outside it | Outside it after rescaling |
+|---|---|---|---|---|---|---|
+| 1 | Normal | 0.261 | 0.259 to 0.262 | The same | 0 | 0 |
+| 1 | Heavy tail | 0.246 | 0.245 to 0.248 | 0.244 to 0.248 | 0 | 10,451 |
+| 1 | Always 2,026 | 0.262 | 0.261 to 0.264 | 0.177 to 0.359 | 0 | 100,000 |
+| 1 | 4,000, with weights of 0 | 0.262 | 0.258 to 0.261 | 0.092 to 0.487 | 0 | 0 |
+| 2 | Heavy tail | 0.252 | 0.247 to 0.257 | The same | 0 | 5,600 |
+| 2 | Always 2,026 | 0.261 | 0.255 to 0.263 | 0.071 to 0.543 | 0 | 38,297 |
+| 2 | 4,000, with weights of 0 | 0.260 | 0.236 to 0.277 | 0.033 to 0.678 | 373 | 91,578 |
+
+This encloses the fourth row, which today's margin misses, and hardly widens a heavy tail's bounds. But the rescaled model has the same rows and scores, and exceeds that margin, so it is no guarantee either.
+It also raises the cost of every private validation's metrics from 565 to 1,363 dealt words per row, and from 778 to 2,160 between the servers, and changes the summary's format. It was not adopted.
 
 **What a fix needs.** After the release, each bank knows its exact `outside_margin_count`. A masked sum of these counts would let every bank withdraw the
 bounds. That is a new kind of record after the export, which every bank must attend, and which was not built. A plain flag would show the servers which bank has such rows.
