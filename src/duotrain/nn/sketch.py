@@ -84,7 +84,7 @@ class Sketch:
             self._add_entries(words, self._find_cells(keys, indexes), -entries)
             index_arrays.append(indexes)
             entry_arrays.append(entries)
-            decoded_count += (count := np.count_nonzero(indexes <= _INDEX_MASK))
+            decoded_count += (count := int(np.count_nonzero(indexes <= _INDEX_MASK)))
             if len(index_arrays) >= _ROUND_COUNT and not (count and _count_header_words(cells)):
                 break
         indexes, positions = _sort_indexes(np.concatenate(index_arrays))
