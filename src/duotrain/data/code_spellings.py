@@ -38,13 +38,16 @@ def list_spelling_flags(folded_text: str, canonical_text: str) -> list[int]:
             flags.append(int(canonical_text) * GROUP_SIZE + words.index(spelling))
     elif canonical_text:
         flags.append(OTHER_VALUE_FLAG)
-    digit_count = len(canonical_text.lstrip("0"))
-    is_number = canonical_text.isdigit() and not folded_text.isalpha()
-    if is_number and digit_count <= _MAX_DIGIT_COUNT:
+    if canonical_text.isdigit() and not folded_text.isalpha():
         digits = folded_text.removeprefix("0x").removeprefix("\\x")
         zero_count = len(digits) - len(canonical_text) if digits.isdigit() else 0
-        # Long paddings share flags with each other, but never with an unpadded number.
-        padding_index = zero_count and 1 + (zero_count - 1) % (GROUP_SIZE - 1)
-        group = BOOLEAN_GROUP_COUNT + digit_count
-        flags.append(group * GROUP_SIZE + padding_index)
+        flags += list_padding_flags(len(canonical_text.lstrip("0")), zero_count)
     return flags
+
+
+def list_padding_flags(digit_count: int, zero_count: int) -> list[int]:
+    """Return the flag, if any, of `digit_count` significant digits after `zero_count` zeros."""
+    # Long paddings share flags with each other, but never with an unpadded number.
+    padding_index = zero_count and 1 + (zero_count - 1) % (GROUP_SIZE - 1)
+    group = BOOLEAN_GROUP_COUNT + digit_count
+    return [group * GROUP_SIZE + padding_index] if digit_count <= _MAX_DIGIT_COUNT else []

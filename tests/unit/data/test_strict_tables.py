@@ -574,6 +574,47 @@ def test_codes_without_a_second_reading_are_accepted(tmp_path, cells_by_bank, co
     create_code_banks(tmp_path, cells_by_bank, **column).run_reference()
 
 
+def train_on_many_codes(directory, cells_by_bank, **column):
+    workspace = create_code_banks(directory, [["x"]] * len(cells_by_bank), **column)
+    for index, cells in enumerate(cells_by_bank):
+        path = workspace.data_directory / f"bank-{index:03}.parquet"
+        table = pq.read_table(path).drop_columns("c").take(np.arange(len(cells)) % 40)
+        write_table(path, table=table, c=cells)
+    workspace.run_reference()
+
+
+@pytest.mark.parametrize("other_count", [500, 1500])
+def test_paddings_of_over_1000_distinct_codes_are_compared(tmp_path, other_count):
+    cells_by_bank = [f"{code:06}" for code in range(1500)], list(range(other_count))
+    with pytest.raises(ConfigError, match="column 'c' has numbers with different leading zeros"):
+        train_on_many_codes(tmp_path, cells_by_bank)
+    train_on_many_codes(tmp_path, cells_by_bank, type="integer")
+
+
+def test_single_collisions_among_over_1000_distinct_codes_are_accepted(tmp_path):
+    names = [f"shop {code}" for code in range(1500)]
+    train_on_many_codes(tmp_path, [[*names, "007", "F", *["0", "0000"] * 50], [*names, "7", "N"]])
+    codes = [f"{code:05}" for code in range(1, 30_000, 20)]
+    train_on_many_codes(tmp_path, [codes, codes[::2], list(range(10_000, 11_500))])
+
+
+def test_null_partition_of_flink_is_null_except_for_an_earlier_model(tmp_path):
+    write_table(tmp_path / "bank/c=__DEFAULT_PARTITION__/0.parquet", table=TABLE[:1])
+    assert read_categories(tmp_path / "bank") == [0]
+    job = create_job(data=HASHED_DATA).replace_rules(RunRules(6))
+    assert next(read_values(job, tmp_path / "bank")).values[1] != 0
+
+
+@pytest.mark.parametrize("text", ['x,y\n"012,345",0\n', "x;y\n012.345;0\n", "x;y\n01,250;0\n"])
+def test_padded_thousands_do_not_show_the_decimal_mark(tmp_path, text):
+    (path := tmp_path / "bank.csv").write_text(text)
+    with pytest.raises(DataError, match=r"row 2, column 'x'.*thousands separator"):
+        scan_table(path)
+    assert scan_table(path, setup_version=6).scan_files().row_count == 1
+    path.write_text("x;y\n012,345;0\n0,125;1\n")
+    assert next(read_values(create_job(), path)).values[0].tolist() == [12.345, 0.125]
+
+
 def test_cluster_compares_the_spellings_of_two_banks(tmp_path):
     with pytest.raises(
         NodeFailedError, match="column 'c' has numbers with different leading zeros"

@@ -1,3 +1,7 @@
+import os
+import subprocess
+import sys
+
 import numpy as np
 import pyarrow.parquet as pq
 import pytest
@@ -58,7 +62,6 @@ def test_invalid_arguments_write_nothing(tmp_path, arguments):
     assert not list(tmp_path.iterdir())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it uses NumPy's float32 exp")
 def test_rows_do_not_depend_on_the_rounding_of_the_processor(tmp_path, monkeypatch):
     """NumPy selects its kernels by instruction set, and their last bits differ."""
 
@@ -70,3 +73,23 @@ def test_rows_do_not_depend_on_the_rounding_of_the_processor(tmp_path, monkeypat
     write_synthetic(tmp_path / "second", 1, 100)
     first, second = map(pq.read_table, tmp_path.glob("*/data/*.parquet"))
     assert first.equals(second)
+
+
+def test_rows_do_not_depend_on_the_instruction_sets_of_numpy(tmp_path):
+    write_synthetic(tmp_path / "first", 1, 1000, profile="fraud-team")
+    features = np.show_config("dicts")["SIMD Extensions"].get("found", [])
+    command = [sys.executable, "-m", "duotrain", "synth", tmp_path / "second"]
+    command += ["--silos", "1", "--rows", "1000", "--profile", "fraud-team"]
+    environment = os.environ | {"NPY_DISABLE_CPU_FEATURES": " ".join(features)}
+    subprocess.run(command, env=environment, check=True)
+    first, second = map(pq.read_table, tmp_path.glob("*/data/*.parquet"))
+    assert first.equals(second)
+
+
+def test_data_of_an_earlier_release_is_never_overwritten(tmp_path):
+    write_synthetic(tmp_path, 2, 10)
+    _, _, job_text = (tmp_path / "job.toml").read_text().partition("\n")
+    comment = "# Synthetic data: 2 silos, 10 rows, fraud rate 0.002."
+    (tmp_path / "job.toml").write_text(f"{comment}\n{job_text}")
+    with pytest.raises(ConfigError, match="already holds"):
+        write_synthetic(tmp_path, 2, 10)

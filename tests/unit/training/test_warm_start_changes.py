@@ -1,5 +1,7 @@
 """A warm start that changes its job keeps the earlier scores and state, or is refused."""
 
+from datetime import date, timedelta
+
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet
@@ -160,8 +162,11 @@ def test_warm_start_keeps_the_split_keys_of_an_earlier_release(tmp_path):
     job = load_job(tmp_path / "first.toml").replace_rules(RunRules.from_setup_version(6))
     first = fixed_point.run_reference(job, tmp_path / "data", tmp_path / "first")
     job = {"data": data, "model": {"warm_start": "first/model.safetensors"}}
-    second = train_model(tmp_path, "second", job, table, steps=0)
+    stable_job = job | {"data": data | {"stable_inputs": True}}
+    second = train_model(tmp_path, "second", stable_job, table, steps=0)
     assert second["validation"] == first["validation"]
+    job["model"] = {"warm_start": "second/model.safetensors"}  # It records the lack of a format.
+    assert train_model(tmp_path, "third", job, table, steps=0)["validation"] == first["validation"]
 
 
 def test_checksum_file_marks_only_an_s3_copy(tmp_path):
@@ -214,7 +219,6 @@ def test_stable_inputs_allows_a_date_format_that_keeps_the_keys(tmp_path):
     assert second["validation"] == first["validation"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the model has no key_format_hash")
 def test_removed_key_format_after_a_model_of_0_3_0_keeps_the_holdout_or_is_refused(
     tmp_path, monkeypatch
 ):
@@ -226,3 +230,52 @@ def test_removed_key_format_after_a_model_of_0_3_0_keeps_the_holdout_or_is_refus
     except ConfigError:
         return
     assert second["validation"] == first["validation"]
+
+
+def warm_start_from_0_3_0(directory, monkeypatch, keys, pattern=""):
+    """Return the validations of a run with the format `pattern`, and of a warm start without it."""
+    table = create_table(400).append_column("key", pa.array(keys))
+    job = {"data": {"validation_fraction": 0.3, "split_key": "key"}}
+    (directory / "first-data").mkdir()
+    for index in range(2 * bool(pattern)):
+        path = directory / "first-data" / f"bank-{index:03}.parquet.toml"
+        path.write_text(f'date_formats.key = "{pattern}"')
+    with monkeypatch.context() as patch:
+        patch.setattr(api, "SETUP_VERSION", 6)
+        first = train_model(directory, "first", job, table)
+    job["model"] = {"warm_start": "first/model.safetensors"}
+    return first["validation"], train_model(directory, "second", job, table, steps=0)["validation"]
+
+
+DAYS = [date(2023, 1, 1) + timedelta(index) for index in range(400)]
+
+
+@pytest.mark.parametrize(
+    "pattern",
+    [
+        *("%d.%m.%Y", "%m/%d/%y", "%d-%b-%y", "%d%b%Y", "%B %d, %Y", "%a %d %b %Y", "%Y-%d-%m"),
+        *("%d%m%Y", "%y%m%d", "%Y%j", "%d%m%Y%H%M%S", "%d/%m/%Y %H:%M", "%Y年%m月%d日"),
+    ],
+)
+def test_key_without_its_format_is_refused_after_a_model_of_0_3_0(tmp_path, monkeypatch, pattern):
+    with pytest.raises(ConfigError, match=r"date_formats .* data\.stable_inputs"):
+        warm_start_from_0_3_0(tmp_path, monkeypatch, [f"{day:{pattern}}" for day in DAYS], pattern)
+
+
+@pytest.mark.parametrize(
+    "keys",
+    [
+        DAYS,
+        list(map(str, DAYS)),
+        [day.replace(day=1) for day in DAYS],
+        list(range(400)),
+        list(range(100_001, 100_401)),
+        [4 * 10**15 + 7919 * index for index in range(400)],
+        [f"TX-{index:06}" for index in range(400)],
+        [f"{day:%Y%m%d}-{index:04}" for index, day in enumerate(DAYS)],
+    ],
+    ids=lambda keys: repr(keys[-1]),
+)
+def test_key_with_one_reading_is_accepted_after_a_model_of_0_3_0(tmp_path, monkeypatch, keys):
+    first, second = warm_start_from_0_3_0(tmp_path, monkeypatch, keys)
+    assert second == first

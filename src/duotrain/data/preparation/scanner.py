@@ -22,6 +22,7 @@ from duotrain.data.readers.cells import CellBatch
 from duotrain.data.readers.reader import TableReader
 from duotrain.data.sources.copies import check_copied_parts
 from duotrain.data.sources.files import list_table_files
+from duotrain.data.sources.manifests import check_manifests
 from duotrain.data.sources.silo_names import find_holdout_entry
 from duotrain.data.statistics import encode_moments
 from duotrain.ring.types import Floats, Words
@@ -57,7 +58,8 @@ class TableScanner:
         self._selector = HoldoutSelector(job.data, class_count) if has_holdout else None
         self._key_census = NotationCensus()
         if job.get_rules().checks_tables_strictly:
-            check_copied_parts(path, list_table_files(path))
+            check_copied_parts(path, parts := list_table_files(path))
+            check_manifests(path, parts)
         self.reader = TableReader(job, path, thread_count, reads_split_key=has_holdout)
         self._profiler, self._inputs = TableProfiler(job), InputSummary()
         self._sampler, self._repeated_rows = RowSampler(), RepeatedRowFinder()
@@ -134,7 +136,9 @@ class TableScanner:
             content_digest,
             encode_moments(self.row_count, moments).tobytes(),
             profiler.create_profile(),
-            suspects,
+            msgspec.structs.replace(
+                suspects, has_date_like_keys=self._key_census.has_date_like_keys
+            ),
             self._sampler.hashes.tobytes(),
             inputs=msgspec.structs.replace(self._inputs, column_forms=profiler.get_column_forms()),
             holdout_bitmap=memoryview(selector.create_bitmap() if selector else b""),

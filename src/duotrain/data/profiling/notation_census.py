@@ -12,6 +12,7 @@ import numpy as np
 from duotrain.config.category_values import DATE_REMEDY, REGIONAL_DATE_PATTERN, TEXT_REMEDY
 from duotrain.data.cell_forms import CANONICAL_DATE, PLACEHOLDER
 from duotrain.data.features import ColumnLocation
+from duotrain.data.profiling.date_like_keys import is_date_like_key
 from duotrain.errors import DataError
 from duotrain.ring.types import Words
 
@@ -70,6 +71,18 @@ class NotationCensus:
         self._round_card_numbers: set[str] = set()
         self._has_exact_card_number = self._has_certain_date = False
         self._days: set[int] = set()
+        self._key_count = self._date_like_key_count = 0
+
+    @property
+    def has_date_like_keys(self) -> bool:
+        """Whether the keys from `add_inherited_keys` may have had a date format."""
+        return self._date_like_key_count > _MIN_DATE_SHARE_OF_DIGIT_TEXTS * self._key_count
+
+    def add_inherited_keys(self, texts: Sequence[str]) -> None:
+        """Add the canonical split keys of a warm start from a model of before setup version 7."""
+        keys = [text for text in texts if _DIGIT.search(text) and not PLACEHOLDER.fullmatch(text)]
+        self._key_count += len(keys)
+        self._date_like_key_count += sum(map(is_date_like_key, keys))
 
     def add_cells(self, texts: Sequence[str], positions: Words, location: ColumnLocation) -> None:
         """Add a batch whose row i has the canonical text `texts[positions[i]]`."""
@@ -120,6 +133,8 @@ class NotationCensus:
         self._has_exact_card_number |= later._has_exact_card_number
         self._has_certain_date |= later._has_certain_date
         self._days |= later._days
+        self._key_count += later._key_count
+        self._date_like_key_count += later._date_like_key_count
         if len(self._round_card_numbers) < _MIN_CARD_NUMBER_COUNT:
             self._round_card_numbers |= later._round_card_numbers
 

@@ -79,7 +79,7 @@ class SuspectCells(msgspec.Struct, frozen=True):
 
     `form_counts` counts the rows of hashed columns by form. `holdout_entry` is a
     name like `split=test` inside a directory of part files. `spelling_flags` has results of
-    `list_spelling_flags`.
+    `list_spelling_flags`. `has_date_like_keys` is that of `NotationCensus`.
     """
 
     form_counts: dict[str, dict[SuspectForm, int]]
@@ -87,6 +87,7 @@ class SuspectCells(msgspec.Struct, frozen=True):
     holdout_entry: str | None
     repetition: RepeatedPart | RepeatedRange | None
     spelling_flags: dict[str, list[int]] = {}
+    has_date_like_keys: bool = False
 
 
 def summarize_moments(row_count: int, moments: ColumnMoments) -> NumberProfile:

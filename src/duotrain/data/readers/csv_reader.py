@@ -40,6 +40,7 @@ _SAMPLE_CHARACTERS = 2**20
 
 _SPACES = r"[\t-\r\x1c-\x1f\x85\pZ]*"
 _POSSIBLE_THOUSANDS = r"[+-]?[1-9][0-9]{0,2}[.,][0-9]{3}"
+_POSSIBLE_PADDED_THOUSANDS = r"[+-]?(?:[1-9]|[0-9]{2,3})[.,][0-9]{3}"
 # Arrow keeps the quotes that follow a space, and those of the formula ="007" that exports write
 # so that a spreadsheet keeps leading zeros.
 _QUOTED_CELL = r'^(?:\s+|\s*=)"((?:[^"]|"")*)"\s*$'
@@ -53,6 +54,7 @@ def read_csv_cells(
     signature: TableSignature | None = None,
     *,
     keeps_null_rows: bool,
+    is_strict: bool = True,
     extra_names: Sequence[str] = (),
     verbatim_names: Collection[str] = (),
     quote_aware_columns: Mapping[str, CategoricalSpec] | None = None,
@@ -63,6 +65,7 @@ def read_csv_cells(
     Blank lines are skipped, and so are rows of empty cells unless `keeps_null_rows` is set.
     In `quote_aware_columns`, it matters whether a cell was quoted, which Arrow does not report.
     The columns `verbatim_names` keep the quotes that Arrow keeps.
+    Without `is_strict`, `012,345` shows a decimal comma, as in a run before setup version 7.
     """
     with open_text(path, signature) as file:
         sample = file.read(_SAMPLE_CHARACTERS)
@@ -76,7 +79,7 @@ def read_csv_cells(
         for index, name in zip(indexes, names, strict=False)
         if name not in categorical_names
     }
-    decimal_mark = _find_decimal_mark(path, header, number_names)
+    decimal_mark = _find_decimal_mark(path, header, number_names, is_strict)
     specs = {indexes[names.index(name)]: spec for name, spec in (quote_aware_columns or {}).items()}
     for column_index, spec in specs.items():
         check_listed_null_texts(
@@ -168,11 +171,14 @@ def _find_header(path: Path, sample: str, names: Sequence[str]) -> Header:
     return header
 
 
-def _find_decimal_mark(path: Path, header: Header, number_names: dict[int, str]) -> str | None:
+def _find_decimal_mark(
+    path: Path, header: Header, number_names: dict[int, str], is_strict: bool
+) -> str | None:
     """Return the mark of the first number whose mark cannot be a thousands separator."""
     # Between commas, only a quoted number can have a decimal comma.
     is_comma_separated = header.delimiter == ","
     has_quotes = cache(lambda: any(b'"' in block for block in iterate_line_blocks(path, header)))
+    ambiguous_pattern = _POSSIBLE_PADDED_THOUSANDS if is_strict else _POSSIBLE_THOUSANDS
     ambiguity = None
     for table, row_numbers, _ in RowParser(path, header, number_names).read_tables(1):
         marks = []
@@ -180,7 +186,7 @@ def _find_decimal_mark(path: Path, header: Header, number_names: dict[int, str])
             if not may_contain(table.column(index), b".,"):
                 continue
             cells = _remove_quotes(table.column(index))
-            is_ambiguous = _match_cells(cells, _POSSIBLE_THOUSANDS)
+            is_ambiguous = _match_cells(cells, ambiguous_pattern)
             is_decisive = _match_cells(cells, NUMBER_WITH_MARK) & ~is_ambiguous
             if is_decisive.any():
                 first = int(is_decisive.argmax())

@@ -29,7 +29,7 @@ from duotrain.errors import DataError
 
 # Without a buffer size, Arrow reads each column of a whole row group at once.
 _COLUMN_BUFFER_BYTES = 2**16
-_NULL_PARTITION = "__HIVE_DEFAULT_PARTITION__"
+_NULL_PARTITION, _FLINK_NULL_PARTITION = "__HIVE_DEFAULT_PARTITION__", "__DEFAULT_PARTITION__"
 
 
 def read_parquet_cells(
@@ -55,7 +55,7 @@ def read_parquet_cells(
         raise create_change_error(path)
     has_nanoseconds = cache(partial(_has_nanoseconds, part_paths, signature, batch_row_count))
     for part_index, part_path in enumerate(part_paths):
-        partition = _parse_partition(part_path.relative_to(path))
+        partition = _parse_partition(part_path.relative_to(path), rules)
         try:
             with (
                 open_data_file(part_path, signature, part_index) as source,
@@ -138,11 +138,12 @@ def _has_nanoseconds(
     return has_nanoseconds
 
 
-def _parse_partition(relative_path: Path) -> dict[str, pa.Scalar]:
+def _parse_partition(relative_path: Path, rules: RunRules) -> dict[str, pa.Scalar]:
     """Return the columns that Hive and Spark store only in directory names, as `name=value`."""
     pairs = (name.split("=", 1) for name in relative_path.parent.parts if "=" in name)
+    null_values = [_NULL_PARTITION, *[_FLINK_NULL_PARTITION] * rules.reads_cells_strictly]
     return {
-        unquote(name): pa.scalar(None if value == _NULL_PARTITION else unquote(value), pa.string())
+        unquote(name): pa.scalar(None if value in null_values else unquote(value), pa.string())
         for name, value in pairs
     }
 

@@ -41,6 +41,7 @@ from duotrain.data.sources.files import (
     is_parquet_table,
     list_table_files,
 )
+from duotrain.data.sources.manifests import check_manifests
 from duotrain.errors import DataError
 from duotrain.ring.types import Floats
 
@@ -59,7 +60,8 @@ def read_values(
 ) -> Iterator[ValueBatch]:
     """Yield non-empty batches of one version of the table. `TableReader` describes the options."""
     signature = get_file_signature(path)
-    check_copied_parts(path, list_table_files(path))
+    check_copied_parts(path, parts := list_table_files(path))
+    check_manifests(path, parts)
     reader = TableReader(
         job,
         path,
@@ -172,12 +174,15 @@ class TableReader:
         options = cells.date_formats.get(index), self._rules.reads_cells_strictly
         with self._locate_column(cells, index) as location:
             hashes = hash_keys(column, location, mark, *options)
-            if self._rules.reads_cells_strictly:
+            if self._rules.checks_tables_strictly:
                 # A fixed stride would see only a few values of a periodic column.
                 rows = np.sort(np.random.default_rng(0).permutation(len(column))[:SAMPLE_SIZE])
                 location = replace(location, row_numbers=cells.row_numbers[rows])
                 sample = decode_key_texts(column.take(rows), location, mark, *options)
-                census.add_cells(*sample, location)
+                if self._rules.reads_cells_strictly:
+                    census.add_cells(*sample, location)
+                elif not pa.types.is_temporal(column.type):
+                    census.add_inherited_keys(sample[0])
         return hashes
 
     @contextmanager
@@ -307,6 +312,7 @@ def _read_cells(
                 batch_row_count,
                 signature,
                 keeps_null_rows=not has_labels,  # A row of nulls is a valid row to score.
+                is_strict=rules.reads_cells_strictly,
                 extra_names=read_names[len(names) :],
                 verbatim_names=job.data.categorical if rules.hashes_stored_notation else (),
                 quote_aware_columns=job.data.categorical if rules.normalizes_cell_forms else None,

@@ -2,7 +2,8 @@
 
 Each row has standard normal latent values, moved and scaled per bank. Fraud follows one of three
 patterns in them, the same in every bank. The columns show the latent values in different units,
-every fourth one through a heavy-tailed function.
+every fourth one through a heavy-tailed function. Those functions come from `exact_math`, because
+NumPy selects its own by instruction set.
 """
 
 from concurrent.futures import ThreadPoolExecutor
@@ -17,14 +18,17 @@ from duotrain.config.arguments import convert_to_integer
 from duotrain.config.job_file import parse_job
 from duotrain.data.synthetic.profiles import CHANNELS, PROFILES, Profile, format_job
 from duotrain.errors import ConfigError, StorageError
+from duotrain.ring import exact_math
 from duotrain.ring.keyed import derive_key
-from duotrain.ring.types import Words
+from duotrain.ring.types import Floats, Words
 from duotrain.storage.atomic_file import PUBLIC_MODE, create_directory, open_replacement
 from duotrain.system.resources import get_core_count
 
 MAX_SILO_COUNT = 10_000
 MAX_ROW_COUNT = 10**10
 
+# It is in the job's text, so that a run's data is never replaced by another version's rows.
+_DATA_VERSION = 2
 _CHUNK_ROW_COUNT = 2**16
 _MAX_THREAD_COUNT = 8
 _CAUSE_COUNT = 11
@@ -62,7 +66,8 @@ def write_synthetic(
     row_count = convert_to_integer("row_count", row_count)
     row_counts = divide_rows(silo_count, row_count)
     job_text = (
-        f"# Synthetic data: {silo_count} silos, {row_count} rows, fraud rate {fraud_rate}.\n"
+        f"# Synthetic data, version {_DATA_VERSION}: {silo_count} silos, {row_count} rows, "
+        f"fraud rate {fraud_rate}.\n"
         + format_job(profile, settings, seed, settings.steps if steps is None else steps)
     )
     parse_job(job_text, "synthetic job")
@@ -121,7 +126,7 @@ class _Population:
         shape = (profile.numeric_count, len(row_counts))
         self._shifts = generator.normal(0, 0.35, shape).astype(np.float32)
         self._scales = generator.uniform(0.85, 1.15, shape).astype(np.float32)
-        self._units = (10 ** generator.uniform(-1, 3, (shape[0], 1))).astype(np.float32)
+        self._units = _compute_power(10, generator.uniform(-1, 3, (shape[0], 1))).astype(np.float32)
         self._merchant_risks = generator.normal(0, 0.4, _MERCHANT_COUNT).astype(np.float32)
         bank_indexes = generator.choice(
             len(row_counts), _CALIBRATION_ROW_COUNT, p=row_counts / row_counts.sum()
@@ -179,8 +184,11 @@ class _Population:
         profile = self._profile
         values = self._draw_latent(generator, profile.numeric_count, np.array([bank_index]), size)
         risks, merchants = self._draw_risks(generator, values)
-        np.exp(values[3::8] * 0.9, out=values[3::8])
-        np.sinh(values[7::8], out=values[7::8])
+        for column in values[3::8]:
+            column[:] = exact_math.exp(column * 0.9)
+        for column in values[7::8]:
+            powers = exact_math.exp(column)
+            column[:] = (powers - 1 / powers) / 2  # The hyperbolic sine.
         values *= self._units
         columns = dict(zip(profile.numeric_names, values, strict=True))
         if profile.has_raw_columns:
@@ -200,7 +208,11 @@ class _Population:
         return pa.table({**columns, "is_fraud": (risks > self._risk_threshold).astype(np.int8)})
 
 
+def _compute_power(base: int, exponents: Floats) -> Floats:
+    return exact_math.exp(exact_math.log(base) * exponents)
+
+
 def _draw_skewed(generator: np.random.Generator, value_count: int, size: int) -> Words:
     """Return values in range(value_count) whose frequency is close to 1/rank."""
-    ranks: Words = ((value_count + 1) ** generator.random(size)).astype(np.int64)
+    ranks: Words = _compute_power(value_count + 1, generator.random(size)).astype(np.int64)
     return np.minimum(ranks, value_count) - 1

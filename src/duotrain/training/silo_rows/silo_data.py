@@ -117,6 +117,8 @@ class SiloData:
         digest = hashlib.sha256(b"".join([*self.file_digests, self.holdout.bitmap])).digest()
         validation_row_count = sum(summary.row_count for summary in others)
         profile = create_silo_profile(self._job, *summaries)
+        # A model of 0.3.0 does not record whether these keys had a format, so its hash must differ.
+        fallback_formats = b"[]" if training.suspects.has_date_like_keys else b""
         return DataSummary(
             training.row_count,
             validation_row_count,
@@ -126,7 +128,7 @@ class SiloData:
             training.inputs.add_validation_file(others[0].inputs) if others else training.inputs,
             self.holdout.held_out_count,
             training.suspects.spelling_flags,
-            encode_key_formats(self._job, self._files[0][1]),
+            encode_key_formats(self._job, self._files[0][1]) or fallback_formats,
         )
 
     def read_incumbent_scores(self, silo_name: str) -> None:
