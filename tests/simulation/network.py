@@ -208,6 +208,10 @@ class SimulatedConnection:
     def limit_rate(self, bytes_per_second):
         """A simulated link has no rate."""
 
+    def poll_window(self, byte_count, bytes_per_second):
+        """A simulated link loses no packets."""
+        return False
+
     def set_priority_limit(self, limit):
         for _ in self._channel.held_entries:
             self._endpoint.schedule_bulk()

@@ -84,7 +84,12 @@ class Orchestrator:
             StreamPlanner(model, stragglers.get_step_seconds) if model.is_streamed else None
         )
         self._proposals = ProposalBuilder(
-            context, options, stragglers.silo_loads, self._membership, self._stream
+            context,
+            options,
+            stragglers.silo_loads,
+            stragglers.collectors,
+            self._membership,
+            self._stream,
         )
         self._timing = StepTimingLog(context.monitor, model.worker_count)
         planners = Planners(

@@ -205,6 +205,10 @@ class Connection:
         if bytes_per_second is not None:
             self._tail_probe.enable_probes()
 
+    def poll_window(self, byte_count: int, bytes_per_second: float) -> bool:
+        """See `WindowMonitor.poll_window`."""
+        return self.stream.window_monitor.poll_window(byte_count, bytes_per_second)
+
     def discard_bulk(self, is_obsolete: Callable[[Any], bool]) -> None:
         """Drop each bulk message that is not completely sent and that `is_obsolete` selects."""
         self._scheduler.discard_messages(self._channel, is_obsolete)

@@ -18,6 +18,7 @@ from duotrain.net.sockets import (
     set_max_pacing_rate,
 )
 from duotrain.net.tls import TlsContext, TlsSession
+from duotrain.net.window_monitor import WindowMonitor
 
 MAX_QUEUED_BYTES = 2**30
 # RFC 8446, section 5.5, allows one AES-GCM key 2**24.5 full records, or 2**38.5 bytes. OpenSSL does
@@ -73,6 +74,7 @@ class TlsStream:
         """The kernel's timestamp of the latest input, after `measure_input`."""
         self._count_input: Callable[[int], None] | None = None
         self.max_rate: int | None = None
+        self.window_monitor = WindowMonitor(sock)
         self._restart_time = 0.0
         self._socket = sock
         self._consumer = consumer

@@ -83,6 +83,8 @@ class AttemptRules:
             refuse_attempt(attempt, "it sets has_narrow_upload, which its kind or the job excludes")
         if attempt.has_direct_reveals and not self._model.may_reveal_directly(attempt.kind):
             refuse_attempt(attempt, "it has direct reveals, which its kind or the job excludes")
+        if attempt.has_owner_collectors and not self._model.get_routed_bytes(attempt.kind):
+            refuse_attempt(attempt, "it has owner collectors, which its kind or the job excludes")
         if attempt.chunk_row_count not in self._chunk_row_counts:
             refuse_attempt(attempt, f"its chunk_row_count is not one of {self._chunk_row_counts}")
         may_be_slow = attempt.participants if may_shorten_chunks(self._model, attempt.kind) else []

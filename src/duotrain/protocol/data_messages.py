@@ -206,6 +206,10 @@ class SumLimit(BaseMessage, frozen=True):
     part_index: int | None
 
 
+class SmallWindow(BaseMessage, frozen=True):
+    """A collector to a silo, which sets has_small_window in its next Done."""
+
+
 class ReleaseSeed(BaseMessage, frozen=True):
     """A collector of each server to its silos, only if no retry of the step can have other rows:
     the seed that the server's RecordDelivery will repeat. See ReleasedPart for is_validation."""
@@ -219,6 +223,6 @@ class ReleaseSeed(BaseMessage, frozen=True):
 DataMessage = (
     Assignment | StoredShare | ResultShare | SeedsReceived | PartialSum | Weights | ClipFactor
     | TaskSeed | Material | TaskWords | TaskBatch | TermSeed | Contribution
-    | MaskedShare | ReleasedPart | SumLimit | ReleaseSeed | ParentCommitted
+    | MaskedShare | ReleasedPart | SumLimit | SmallWindow | ReleaseSeed | ParentCommitted
 )  # fmt: skip
 Message = ControlMessage | CompactPlan | DataMessage | StandbyMessage

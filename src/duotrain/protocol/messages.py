@@ -62,6 +62,7 @@ class Attempt(msgspec.Struct, frozen=True):
     In a top-up, kept_silos compute nothing, and the workers take their terms from base_id.
     With has_direct_reveals, a silo that is not slow gets each result as one share per server.
     has_every_consent is set only in a private job's release, which then needs no minimum.
+    With has_owner_collectors, the owners collect the silos' terms although there are many silos.
     """
 
     id: bytes
@@ -85,6 +86,7 @@ class Attempt(msgspec.Struct, frozen=True):
     kept_silos: list[int] = []
     has_direct_reveals: bool = False
     has_every_consent: bool = False
+    has_owner_collectors: bool = False
 
     def reveals_directly(self, silo_index: int) -> bool:
         """That saves the servers a round and its bytes, and doubles the silo's download."""
@@ -556,11 +558,13 @@ class Done(BaseMessage, frozen=True):
     """Silo to orchestrator: it has computed its part. state_digest has a key that no server has.
 
     upload_mbit is the rate of the silo's uplink in Mbit/s, or 0 if it has no known limit.
+    has_small_window is whether packet loss would slow a term or a sum on a route's two connections.
     """
 
     attempt_id: bytes
     state_digest: bytes
     upload_mbit: Annotated[int, msgspec.Meta(ge=0)] = 0
+    has_small_window: bool = False
 
 
 ControlMessage = (

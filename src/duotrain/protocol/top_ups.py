@@ -63,7 +63,7 @@ def can_keep_terms(attempt: Attempt, base: Attempt) -> bool:
 
     def describe_terms(item: Attempt) -> tuple[object, ...]:
         position = item.kind, item.index, item.step, item.parent_attempts[-1:], item.debts
-        layout = item.worker_weights, item.worker_machines
+        layout = item.worker_weights, item.worker_machines, item.has_owner_collectors
         return position, layout, [item.row_counts[index] for index in attempt.kept_silos]
 
     is_complete_step = base.kind == "step" and not base.kept_silos

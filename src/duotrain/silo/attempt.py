@@ -150,7 +150,7 @@ class SiloAttempt:
         root_seed = context.fingerprints.generate_seed().derive(attempt.id)
         collectors = [
             await context.executors.first.get_connections(pair)
-            for pair in topology.get_collectors(context.silo_index)
+            for pair in topology.get_collectors(context.silo_index, attempt.has_owner_collectors)
         ]
         sharing = TermSharing(context.model, attempt, root_seed, collectors)
         sharing.send_seeds(context.executors.link.rates)
@@ -201,7 +201,11 @@ class SiloAttempt:
         await self._finish_upload(state_digest, [*itertools.chain(*collectors)])
         rate = context.executors.link.rates.upload / BYTES_PER_MBIT
         upload_mbit = math.ceil(rate) if rate < math.inf else 0
-        orchestrator.send(messages.Done(attempt.id, state_digest, upload_mbit))
+        has_small_window = False
+        if byte_count := context.model.get_routed_bytes(attempt.kind):
+            primaries = map(sharing.get_primary, context.model.list_parts("step", Sum.SILO))
+            has_small_window = context.executors.first.poll_windows(set(primaries), byte_count)
+        orchestrator.send(messages.Done(attempt.id, state_digest, upload_mbit, has_small_window))
 
     @cached_property
     def _keys(self) -> WordSpool:
@@ -242,7 +246,7 @@ class SiloAttempt:
 
     def _open_window(self, sharing: TermSharing) -> None:
         context, attempt, link = self._context, self.attempt, self._context.executors.link
-        if context.model.collects_on_routes:  # The two collectors pace the sum.
+        if sharing.is_routed:  # The two collectors pace the sum.
             return
         parts = context.model.list_parts(attempt.kind, Sum.SILO)
         if attempt.kind == "step" and len(parts) > 1 and link.rates.download < math.inf:

@@ -233,6 +233,6 @@ class SiloSession:
         if not context.rules.is_valid_weight_table(weights):
             raise ProtocolViolation("the orchestrator's worker weights are not valid")
         topology = self._node.model.get_topology(context.layout.table_sizes, weights)
-        for pair in topology.get_collectors(context.silo_index):
+        for pair in self._node.model.list_possible_collectors(topology, context.silo_index):
             context.executors.first.add_workers(pair)
         context.sums.abandon_sums()

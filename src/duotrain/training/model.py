@@ -5,6 +5,7 @@ import functools
 from collections.abc import Sequence
 from typing import NamedTuple
 
+from duotrain.commit.record import SERVER_NAMES
 from duotrain.config.job import Job, SgdSpec
 from duotrain.nn.metrics.sub_bins import get_sub_bin_sum_size
 from duotrain.nn.metrics.summary import (
@@ -25,11 +26,11 @@ from duotrain.nn.server.shared_loss import (
     create_shared_loss,
 )
 from duotrain.nn.silo_model import create_silo_model
-from duotrain.ring.types import Words
+from duotrain.ring.types import WORD_BYTES, Words
 from duotrain.ring.wire import FULL_RING, Ring
 from duotrain.training.best_validation import count_best_rows, count_header_words
 from duotrain.training.placement.shards import count_parts, create_shards
-from duotrain.training.placement.topology import Topology, split_evenly
+from duotrain.training.placement.topology import Pair, Topology, split_evenly
 from duotrain.training.setup_results import count_setup_words
 from duotrain.training.table_slices import Rotation, TableSlices
 
@@ -311,6 +312,17 @@ class SplitModel:
         size = sum(part.size for part in parts if part.primary_index == server_index)
         return size / max(1, self.silo_sum_size)
 
+    def get_routed_bytes(self, kind: str) -> int:
+        """Return a term's bytes on each connection of a route, or 0 unless the owners have more.
+
+        Otherwise, an attempt of this kind has no choice of collectors.
+        """
+        parts = (
+            self.list_parts(kind, Sum.SILO) if self.collects_on_routes and kind == "step" else []
+        )
+        has_more_owners = len({part.owner_index for part in parts}) > len(SERVER_NAMES)
+        return WORD_BYTES * self.silo_sum_size // len(SERVER_NAMES) if has_more_owners else 0
+
     def count_released_words(self, kind: str) -> int:
         return max((part.span.stop for part in self.list_released_parts(kind)), default=0)
 
@@ -329,6 +341,11 @@ class SplitModel:
         counts = self.job.training.batch_size, self.worker_count, self.owner_count
         tables = (tuple(map(tuple, table)) for table in (worker_weights, worker_machines))
         return self._create_topology(tuple(table_sizes), *counts, *tables, self.collects_on_routes)
+
+    def list_possible_collectors(self, topology: Topology, silo_index: int) -> list[Pair]:
+        """Return the pairs that may send the silo a sum, also in a step without its rows."""
+        owners = topology.owners if self.get_routed_bytes("step") else []
+        return topology.get_collectors(silo_index) + owners
 
     def get_owner_index(self, part_index: int) -> int:
         return part_index % self.owner_count

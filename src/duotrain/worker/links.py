@@ -8,7 +8,7 @@ from functools import partial
 from typing import Any, NamedTuple
 
 from duotrain.net.connection import Connection
-from duotrain.protocol.data_messages import ReleasedPart, ReleaseSeed, SumLimit
+from duotrain.protocol.data_messages import ReleasedPart, ReleaseSeed, SmallWindow, SumLimit
 from duotrain.protocol.priorities import get_sum_priority
 from duotrain.ring.types import Words
 from duotrain.runtime.links import ExclusiveLink
@@ -43,6 +43,8 @@ class SumRoute(NamedTuple):
     """Their share of the sum, if the silo's only other collector has the rest."""
     paced_silos: Container[int] = ()
     """The participants. Another silo's last reported rate may be far below that of the sums."""
+    routed_bytes: int = 0
+    """See `SplitModel.get_routed_bytes`."""
 
 
 class WorkerLinks:
@@ -125,8 +127,12 @@ class WorkerLinks:
         """A sum is a worker's only bulk data, so the rounds and the rows' results overtake it."""
         route = self._get_sum_route(message.attempt_id)
         rate = math.inf  # Without a share, the silo's SumWindow paces the parts.
-        if route.link_share and silo_index in route.paced_silos and not message.is_validation:
-            rate = SUM_RATE_GAIN * route.link_share * self.part_timer.get_rates(silo_index).download
+        if silo_index in route.paced_silos and not message.is_validation:
+            link_rate = self.part_timer.get_rates(silo_index).download
+            if route.link_share:
+                rate = SUM_RATE_GAIN * route.link_share * link_rate
+            if route.routed_bytes and connection.poll_window(route.routed_bytes, link_rate / 2):
+                connection.send(SmallWindow())
         connection.limit_rate(math.ceil(rate) if rate < math.inf else None)
         priority = get_sum_priority(message.step, message.part_index)
         connection.send_bulk(message, *arrays, priority=priority)

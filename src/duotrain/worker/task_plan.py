@@ -68,7 +68,7 @@ class WorkerTaskPlan:
         """The silos whose parts of collected_owners this worker collects, and sends them."""
         self._collectors: list[int] = []
         """Each silo's collector at this server, unless those are the owners."""
-        if self.topology.collects_on_routes:
+        if self.topology.collects_on_routes and not attempt.has_owner_collectors:
             self._collectors = [pairs[0][self.server_index] for pairs in self.topology.routes]
             self.recipients = {i for i, w in enumerate(self._collectors) if w == self.worker_index}
             if self.recipients:  # An owner without any still finishes its own parts.
@@ -84,10 +84,12 @@ class WorkerTaskPlan:
 
     def get_sum_route(self) -> SumRoute:
         part_count = len(self.model.list_parts("step", Sum.SILO))
-        if self.topology.collects_on_routes:
+        share, routed_bytes = None, self.model.get_routed_bytes(self.attempt.kind)
+        if self._collectors:
             share = self.model.get_link_share(self.server_index)
-            return SumRoute(self.recipients, part_count, share, self.collected_silos)
-        return SumRoute(self.recipients, -(-part_count // self.model.owner_count))
+        else:
+            part_count = -(-part_count // self.model.owner_count)
+        return SumRoute(self.recipients, part_count, share, self.collected_silos, routed_bytes)
 
     def split_route(self, silo_index: int, row_count: int) -> EvenSpans:
         plan = self._chunk_plan

@@ -5,6 +5,7 @@ from typing import cast
 from duotrain.coordinator.attempt import ServerContext
 from duotrain.coordinator.load_balancer import SiloBalancer
 from duotrain.coordinator.orchestration.open_attempt import OpenAttempt
+from duotrain.coordinator.planning.collector_policy import CollectorPolicy
 from duotrain.coordinator.planning.membership import Membership
 from duotrain.coordinator.planning.planner import Plan
 from duotrain.coordinator.planning.stream_planner import StreamPlanner
@@ -30,6 +31,7 @@ class ProposalBuilder:
         context: ServerContext,
         options: NodeOptions,
         silo_loads: SiloBalancer,
+        collectors: CollectorPolicy,
         membership: Membership,
         stream: StreamPlanner | None,
     ) -> None:
@@ -37,6 +39,7 @@ class ProposalBuilder:
         self.helper_weights = [MAX_WORKER_WEIGHT] * model.worker_count
         self._context = context
         self._silo_loads = silo_loads
+        self._collectors = collectors
         self._membership = membership
         self._stream = stream
         self._is_remote = is_remote(consortium)
@@ -83,7 +86,13 @@ class ProposalBuilder:
             base_id=base.attempt.id if base else b"",
             kept_silos=kept_silos,
             has_direct_reveals=self._chooses_direct_reveals(kind),
+            has_owner_collectors=base.attempt.has_owner_collectors
+            if base
+            else self._chooses_owner_collectors(kind),
         )
+
+    def _chooses_owner_collectors(self, kind: Kind) -> bool:
+        return self._collectors.prefers_owners() and self._context.model.get_routed_bytes(kind) > 0
 
     def _chooses_direct_reveals(self, kind: Kind) -> bool:
         return self._prefers_direct_reveals and self._context.model.may_reveal_directly(kind)

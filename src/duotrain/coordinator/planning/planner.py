@@ -10,6 +10,7 @@ from typing import Any, NamedTuple, cast
 
 from duotrain.coordinator.attempt import ServerContext
 from duotrain.coordinator.load_balancer import SiloBalancer
+from duotrain.coordinator.planning.collector_policy import CollectorPolicy
 from duotrain.coordinator.planning.link_faults import StepClock
 from duotrain.coordinator.planning.progress_watchdog import MIN_ATTEMPT_TIMEOUT_SECONDS
 from duotrain.coordinator.planning.replica_failures import TOLERATED_FAILURE_COUNT, ReplicaFailures
@@ -78,6 +79,7 @@ class StragglerPolicy:
         """If the job allows top-ups, the deferred plans are stored in top_up_directory."""
         self.allows_top_ups = top_up_directory is not None
         self._is_streamed = is_streamed
+        self.collectors = CollectorPolicy()
         self.silo_loads = SiloBalancer(context.model.job.training.batch_size)
         self._context = context
         self._silos = context.silos
@@ -142,6 +144,7 @@ class StragglerPolicy:
         its announcement, open_seconds ago.
         """
         self._detector.record_step(seconds)
+        self.collectors.record_step()
         done_times = self._done_times.pop(attempt_id, {})
         self.silo_loads.record_step({link.silo_index: t for link, t in done_times.items()}, seconds)
         now = asyncio.get_running_loop().time()
@@ -163,6 +166,8 @@ class StragglerPolicy:
     def handle_message(self, link: SiloLink, message: Any) -> None:
         if isinstance(message, messages.Done):
             self.silo_loads.record_rate(link.silo_index, message.upload_mbit)
+            if message.has_small_window:
+                self.collectors.record_small_window(link.silo_index)
             done_times = self._done_times.setdefault(message.attempt_id, {})
             done_times[link] = asyncio.get_running_loop().time()
             if len(self._done_times) > MAX_TIMED_ATTEMPT_COUNT + self._queued_count:

@@ -84,7 +84,8 @@ class StreamPlanner:
         worker_bytes: Counter[tuple[int, int]] = Counter()
         for index in attempt.participants if kind in ROW_KINDS else ():
             silo_bytes[index] = self._count_silo_bytes(kind, counts[index])
-            routes, collectors = topology.routes[index], topology.get_collectors(index)
+            routes = topology.routes[index]
+            collectors = topology.get_collectors(index, attempt.has_owner_collectors)
             row_count = min(counts[index] / len(routes), CHUNK_WINDOW * attempt.chunk_row_count)
             term_bytes = self._term_bytes[kind] / len(collectors)
             for pairs, size in (

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import itertools
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Iterable
 from pathlib import Path
 from typing import Any
 
@@ -16,7 +16,7 @@ from duotrain.net.connection import Connection
 from duotrain.net.endpoint import Endpoint
 from duotrain.net.liveness import SILO_PING_LIMITS
 from duotrain.protocol import messages
-from duotrain.protocol.data_messages import ReleasedPart, ReleaseSeed, TaskWords
+from duotrain.protocol.data_messages import ReleasedPart, ReleaseSeed, SmallWindow, TaskWords
 from duotrain.protocol.failures import describe_failure
 from duotrain.protocol.nodes import NodeId, has_weight
 from duotrain.protocol.sharing import get_computing_servers
@@ -67,6 +67,7 @@ class Executor:
         handle_sum: SumHandler | None = None,
     ) -> None:
         self._handle_sum = handle_sum
+        self._has_small_window = False
         self._own_workers = set(settings.worker_indexes)
         self._workers = set(self._own_workers)  # Also those that it has dealt for.
         self._settings = settings
@@ -133,6 +134,13 @@ class Executor:
         keys = [(index, pair[index]) for index in self._servers]
         await self._changes.wait_until(lambda: all(key in self._detectors for key in keys))
         return [self._detectors[key].connection for key in keys]
+
+    def poll_windows(self, connections: Iterable[Connection], byte_count: int) -> bool:
+        """Return whether packet loss since the last call has left a small window at either end."""
+        rate = self._endpoint.link.rates.upload / 2
+        results = [connection.poll_window(byte_count, rate) for connection in connections]
+        was_reported, self._has_small_window = self._has_small_window, False
+        return was_reported or any(results)
 
     def list_connections(self, attempt_id: bytes) -> list[Connection]:
         """Return the connections that the attempt's tasks have used."""
@@ -201,6 +209,8 @@ class Executor:
                     )
             elif isinstance(message, ReleasedPart | ReleaseSeed) and self._handle_sum is not None:
                 self._handle_sum(server_index, message, payload)
+            elif type(message) is SmallWindow:
+                self._has_small_window = True
             else:
                 refuse_message(connection, message)
 

@@ -63,7 +63,9 @@ class ExecutorGroup:
         os.ftruncate(descriptor, get_memory_bytes(model, self.count))
         self.memory = ExecutorMemory(model, self.count, descriptor)
 
-        collectors = [pair[0] for pair in topology.get_collectors(settings.silo_index)]
+        collectors = [
+            pair[0] for pair in model.list_possible_collectors(topology, settings.silo_index)
+        ]
 
         def get_settings(executor_index: int) -> ExecutorSettings:
             own_workers = any_indexes or worker_indexes[executor_index :: self.count]

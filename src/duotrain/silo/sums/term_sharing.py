@@ -33,6 +33,7 @@ class TermSharing:
         self._attempt = attempt
         self._seeds = [root_seed.derive("terms", server_index) for server_index in range(2)]
         self._collectors = collectors
+        self.is_routed = model.collects_on_routes and not attempt.has_owner_collectors
 
     def send_seeds(self, rates: LinkRates) -> None:
         for server_index, connections in enumerate(zip(*self._collectors, strict=True)):
@@ -70,7 +71,7 @@ class TermSharing:
             words = words.copy()  # The next attempt overwrites the term.
         message = Contribution(attempt.id, part.name, part.part_index)
         priority = get_upload_priority(attempt.index, Stage.TERMS)
-        is_streamed = model.collects_on_routes and (attempt.kind, part.name) == ("step", Sum.SILO)
+        is_streamed = self.is_routed and (attempt.kind, part.name) == ("step", Sum.SILO)
         share = model.get_link_share(part.primary_index) if is_streamed else 0.0
         self.get_primary(part).send_bulk(message, words, priority=priority, link_share=share)
         return words

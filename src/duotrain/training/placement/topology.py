@@ -224,9 +224,9 @@ class Topology:
             self.routes[silo_index].append(pair)
         self.owners = assign_pairs([1.0] * owner_count, weights, machines)
 
-    def get_collectors(self, silo_index: int) -> list[Pair]:
+    def get_collectors(self, silo_index: int, has_owner_collectors: bool = False) -> list[Pair]:
         """Return the silo's collector of each owner's parts."""
-        if self.collects_on_routes:
+        if self.collects_on_routes and not has_owner_collectors:
             return self.routes[silo_index][:1] * len(self.owners)
         return self.owners
 
