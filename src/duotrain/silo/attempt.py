@@ -204,7 +204,7 @@ class SiloAttempt:
         has_small_window = False
         if byte_count := context.model.get_routed_bytes(attempt.kind):
             primaries = map(sharing.get_primary, context.model.list_parts("step", Sum.SILO))
-            has_small_window = context.executors.first.poll_windows(set(primaries), byte_count)
+            has_small_window = context.executors.first.poll_windows(primaries, byte_count)
         orchestrator.send(messages.Done(attempt.id, state_digest, upload_mbit, has_small_window))
 
     @cached_property

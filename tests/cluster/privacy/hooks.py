@@ -23,7 +23,9 @@ from duotrain.commit.record import SERVER_NAMES
 from duotrain.commit.replication.messages import LEDGER_MESSAGE_TYPES
 from duotrain.coordinator.load_balancer import SiloBalancer, WorkerBalancer
 from duotrain.coordinator.orchestration.proposals import ProposalBuilder
+from duotrain.coordinator.planning.collector_policy import CollectorPolicy
 from duotrain.net.connection import Connection
+from duotrain.net.window_monitor import WindowMonitor
 from duotrain.protocol import sharing
 from duotrain.protocol.data_messages import ReleasedPart
 from duotrain.ring.prg import Seed, Stream
@@ -314,6 +316,14 @@ def _collect_on_routes(recorder: Recorder) -> None:
     topology.MAX_UNGROUPED_SILO_COUNT, model.ROUTED_PART_SIZE = 1, 16
 
 
+def _alternate_collectors(recorder: Recorder) -> None:
+    """The owners collect in every other attempt, and each collector reports a small window."""
+    answers = itertools.cycle([True, False])
+    model.MIN_SILO_PART_SIZE = 16
+    CollectorPolicy.prefers_owners = lambda _: next(answers)
+    WindowMonitor.poll_window = lambda *_: True
+
+
 def _hold_last_term(recorder: Recorder) -> None:
     """LAST_SILO_NAME sends each part of a step's term after it has the others' sum.
 
@@ -344,6 +354,7 @@ def _hold_last_term(recorder: Recorder) -> None:
 
 
 MODIFICATIONS = {
+    "alternate_collectors": _alternate_collectors,
     "collect_on_routes": _collect_on_routes,
     "hold_last_term": _hold_last_term,
     "limit_steps": _limit_steps,

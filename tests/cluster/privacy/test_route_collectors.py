@@ -10,6 +10,7 @@ from cluster.privacy import checks
 from cluster.privacy.capture import Capture, create_cluster_options
 from cluster.privacy.hooks import get_party_name
 from cluster.privacy.jobs import create_job
+from cluster.privacy.plaintext import Plaintext
 from cluster.privacy.test_server_view import NO_FINDINGS, run_captured, run_checks
 from duotrain.commit.record import SERVER_NAMES
 from duotrain.training.model import Sum
@@ -98,3 +99,21 @@ def test_no_party_gets_an_incomplete_sum_under_defer(tmp_path):
     parts = list(iterate_step_parts(Capture(workspace), "ReleasedPart"))
     assert len({get_party_name(message.node) for *_, message in parts}) == len(ROW_COUNTS) + 2
     assert not any(header.get("lacks_own_term") for _, header, _ in parts)
+
+
+def test_servers_see_only_uniform_words_if_the_collectors_change(tmp_path):
+    job = create_job("clipped_sgd", training={"steps": STEP_COUNT})
+    workspace = create_workspace(tmp_path, ROW_COUNTS, job)
+    modifications = "collect_on_routes", "alternate_collectors", "record_silo_messages"
+    options = create_cluster_options(workspace, *modifications, has_separate_hosts=False)
+    result = workspace.run_cluster(**options | {"worker_count": 3})
+    capture, plaintext = Capture(workspace), Plaintext(workspace)
+    assert result["model_digest"] == plaintext.result["model_digest"]
+    for name in SERVER_NAMES:
+        assert run_checks(capture, name, plaintext) == NO_FINDINGS
+    collectors = defaultdict(set)
+    for (attempt_id, _), _, message in iterate_step_parts(capture, "Contribution"):
+        collectors[attempt_id, message.sender].add(message.node)
+    assert {len(names) for names in collectors.values()} >= {2, 3}
+    assert any(item.type_name == "SmallWindow" for item in capture.messages["bank-000"])
+    assert checks.find_key_reuse(capture) == []

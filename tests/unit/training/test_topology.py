@@ -131,16 +131,18 @@ def test_only_a_small_model_is_collected_on_routes(width, is_routed):
     assert model.get_link_share(0) + model.get_link_share(1) == pytest.approx(1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a term has only two connections")
 def test_term_of_one_of_many_banks_takes_under_400_ms_with_cubic_and_loss():
-    """At 0.1% loss and 80 ms, CUBIC has Reno's rate. Each connection has its own window."""
+    """At 0.1% loss and 80 ms, CUBIC has Reno's rate. Each connection has its own window.
+
+    That window makes the owners collect; see tests/simulation/test_collector_choice.py.
+    """
     bytes_per_second = 1448 / 0.08 * math.sqrt(1.5 / 0.001)
     job = parse_job(format_job("benchmark", PROFILES["benchmark"], 7, 100), "job")
     durations = []
     for silo_count in 32, 33:
         model = SplitModel(job, 8, has_many_silos=silo_count > MAX_UNGROUPED_SILO_COUNT)
         collectors, byte_counts = (
-            model.get_topology([1000] * silo_count).get_collectors(5),
+            model.get_topology([1000] * silo_count).get_collectors(5, model.get_routed_bytes("step") > 0),
             Counter(),
         )
         for part in model.list_parts("step", Sum.SILO):

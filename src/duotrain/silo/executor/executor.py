@@ -138,7 +138,7 @@ class Executor:
     def poll_windows(self, connections: Iterable[Connection], byte_count: int) -> bool:
         """Return whether packet loss since the last call has left a small window at either end."""
         rate = self._endpoint.link.rates.upload / 2
-        results = [connection.poll_window(byte_count, rate) for connection in connections]
+        results = [connection.poll_window(byte_count, rate) for connection in set(connections)]
         was_reported, self._has_small_window = self._has_small_window, False
         return was_reported or any(results)
 
