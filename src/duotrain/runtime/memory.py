@@ -34,6 +34,10 @@ PROCESS_BYTES = 44 * 10**6
 """The interpreter, without the library pages that processes share."""
 TORCH_BYTES = 220 * 10**6
 """What PyTorch adds to that."""
+BYTES_PER_SILO = {"orchestrator": 170_000, "helper": 170_000, "worker": 50_000, "silo": 14_000}
+"""What each silo of the consortium adds to a process: connections, certificates and plans."""
+MIN_SILO_HEAP_BYTES = 11 * 10**6
+"""What training adds to a silo with a tiny model and few rows."""
 ROW_PEAK_FACTORS = {"step": 2.1, "validation": 1.25}
 """The peak over the rows in progress of one attempt. Later steps' material arrives in advance."""
 SHARD_TASK_WORDS = 50
@@ -57,9 +61,10 @@ def estimate_process_bytes(model: SplitModel, role: str, silo_count: int = 1) ->
 
     A silo does not know the other tables yet, so it assumes an equal share of each batch.
     """
+    consortium_bytes = silo_count * BYTES_PER_SILO[role]
     if role == "silo":
         row_bytes = estimate_silo_row_bytes(model, [_UNKNOWN_TABLE_SIZE] * silo_count, 0)
-        return estimate_silo_bytes(model, 1, row_bytes)
+        return estimate_silo_bytes(model, 1, row_bytes) + consortium_bytes
     record_bytes, silo_bytes = _get_record_bytes(model), _get_silo_state_bytes(model)
     if role == "worker":  # Row tasks need the whole weights, and only a shard's owner its state.
         byte_count = 6 * WORD_BYTES * model.server.layout.size + _estimate_shard_bytes(model)
@@ -72,7 +77,8 @@ def estimate_process_bytes(model: SplitModel, role: str, silo_count: int = 1) ->
         validation_bytes = cached_count * WORD_BYTES * model.count_released_words("validation")
         buffer_bytes = min(5 * record_bytes + 2**25 + validation_bytes, MAX_CACHED_BYTES)
         byte_count = 5 * record_bytes // 2 + 2 * silo_bytes + buffer_bytes
-    return _get_interpreter_bytes(model) + byte_count + _estimate_summary_bytes(model, role)
+    byte_count += consortium_bytes + _estimate_summary_bytes(model, role)
+    return _get_interpreter_bytes(model) + byte_count
 
 
 def estimate_silo_bytes(model: SplitModel, process_count: int, row_bytes: int = 0) -> int:
@@ -136,6 +142,7 @@ def check_local_memory(model: SplitModel, silo_count: int) -> None:
     byte_count -= model.worker_count * _estimate_queued_bytes(model)  # A pair has one buffer.
     byte_count += silo_count * _estimate_executor_bytes(model)
     byte_count += silo_count * _estimate_main_process_bytes(model)
+    byte_count += silo_count * (MIN_SILO_HEAP_BYTES + silo_count * BYTES_PER_SILO["silo"])
     # The silos together deal for the tasks that one server's workers run.
     byte_count += model.worker_count * _estimate_worker_row_bytes(model, silo_count)
     byte_count += model.owner_count * _estimate_shard_bytes(model) // 2

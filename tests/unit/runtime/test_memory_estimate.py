@@ -8,8 +8,9 @@ from unittest import mock
 import psutil
 import pytest
 
-from duotrain.config.job_file import load_job
+from duotrain.config.job_file import load_job, parse_job
 from duotrain.data.synthetic.generator import divide_rows
+from duotrain.data.synthetic.profiles import PROFILES, format_job
 from duotrain.errors import ConfigError
 from duotrain.mpc.server import ServerEngine
 from duotrain.ring.prg import Seed, Stream
@@ -165,3 +166,16 @@ def test_estimate_covers_the_measured_peaks(tmp_path, tables, peak_megabytes):
     model = SplitModel(load_job(tmp_path / "job.toml"))
     for role, megabytes in peak_megabytes.items():
         assert megabytes <= memory.estimate_process_bytes(model, role) / 1e6 <= 2 * megabytes
+
+
+def test_estimate_covers_the_measured_use_of_many_silos(monkeypatch):
+    """journal/bugs/memory-check-omits-the-silo-count.md has the measurements."""
+    job = parse_job(format_job("many-silos", PROFILES["many-silos"], 7, 100), "job")
+    model = SplitModel(job, 10, has_many_silos=True)
+    assert memory.estimate_process_bytes(model, "orchestrator", 1000) >= 213e6
+    for gigabytes, silo_count in (54.3, 800), (66.5, 1000):
+        limits = MemoryLimits(*[int(gigabytes * 1e9)] * 2)
+        monkeypatch.setattr(memory, "read_memory_limits", lambda limits=limits: limits)
+        with pytest.raises(ConfigError, match=f"a local run with {silo_count} silo"):
+            memory.check_local_memory(model, silo_count)
+    memory.check_local_memory(model, 800)

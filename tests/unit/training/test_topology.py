@@ -142,7 +142,9 @@ def test_term_of_one_of_many_banks_takes_under_400_ms_with_cubic_and_loss():
     for silo_count in 32, 33:
         model = SplitModel(job, 8, has_many_silos=silo_count > MAX_UNGROUPED_SILO_COUNT)
         collectors, byte_counts = (
-            model.get_topology([1000] * silo_count).get_collectors(5, model.get_routed_bytes("step") > 0),
+            model.get_topology([1000] * silo_count).get_collectors(
+                5, model.get_routed_bytes("step") > 0
+            ),
             Counter(),
         )
         for part in model.list_parts("step", Sum.SILO):
