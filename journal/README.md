@@ -203,4 +203,5 @@ time, and [docs/](../docs) describes the product. [bugs/](bugs) has one entry pe
 - [Many slow banks: two connections per bank](many-slow-banks.md)
 - [A link that falls to 10 Mbit/s](link-fall.md)
 - [Two connections on links with small packets and losses](two-connections-with-loss.md)
+- [Long runs at the limits](long-runs.md)
 - [The 14-bank profiles on fast links](fast-links.md)

@@ -106,7 +106,7 @@ unsent, so BBR then runs on. The slowest term of a step took 250 and 238 ms from
 
 ## The cost
 
-Two connections are fewer than ten, so under CUBIC with random loss they carry less. The independent `links` test [measured](two-connections-with-loss.md) 22% to 32% fewer steps at 0.1% loss, and half at 1%. That is an open bug.
+Two connections are fewer than ten, so under CUBIC with random loss they carry less. The independent `links` test [measured](two-connections-with-loss.md) 22% to 32% fewer steps at 0.1% loss, and half at 1%. The owners [now collect](bugs/two-connections-with-cubic-and-loss.md) on such a path.
 Under BBR, or without loss, the new path was faster in the same test.
 
 ## Not built

@@ -5,7 +5,7 @@
 [The two paced connections](many-slow-banks.md) and [the overload detector](link-fall.md) were measured with large packets and no random loss, and the former only with BBR.
 Does an ordinary network make them much slower than the many connections of fb5845cd, or abort a run?
 
-**They are slower only with CUBIC and random loss**, which is an [open bug](bugs/two-connections-with-cubic-and-loss.md). No run below had an abort, and each had the reference's digest.
+**They are slower only with CUBIC and random loss**, which was a [bug](bugs/two-connections-with-cubic-and-loss.md). No run below had an abort, and each had the reference's digest.
 
 ## Method
 
