@@ -49,7 +49,9 @@ class AgentConsortium:
     def get_run_files(self, machine, run_id):
         return RunFiles(self.get_state_directory(machine) / "runs" / run_id)
 
-    def write_consortium(self, banks, has_standby=False):
+    def write_consortium(self, banks, has_standby=False, worker_count=1):
+        """A server's second worker has the address of the standby."""
+
         def get_certificates(name):
             if not has_identity(directory := self.get_identity_directory(name)):
                 generate_identity(name, directory)
@@ -60,7 +62,7 @@ class AgentConsortium:
             Server(
                 name,
                 own[0],
-                (own[1],),
+                (own[1], own[3])[:worker_count],
                 get_certificates(name),
                 agent=own[2],
                 standby=own[3] if has_standby and name == "north" else None,
@@ -126,6 +128,13 @@ class AgentConsortium:
             return None
 
         return wait_until(find_run, f"{state} run at {machine}")
+
+    def wait_for_step(self, machine, run_id, step):
+        def has_step():
+            runs = api.list_runs(self.get_state_directory(machine))
+            return any(run.id == run_id and run.committed_step >= step for run in runs)
+
+        wait_until(has_step, f"step {step} at {machine}")
 
     def compute_reference_digest(self, job_path, steps=None):
         shutil.rmtree(data_directory := self.directory / "pooled", ignore_errors=True)

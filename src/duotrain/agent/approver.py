@@ -208,7 +208,10 @@ class Approver:
 
     def _find_blocker(self, run: Run, proposal: Proposal, assessment: Assessment) -> str:
         is_exact = proposal is run.proposal and not run.submission.verified_run_id
-        difference = self._settings.describe_party_difference(run.submission, is_exact)
+        departed_silos = self._list_departed_silos(run, proposal)
+        difference = self._settings.describe_party_difference(
+            run.submission, is_exact, departed_silos
+        )
         job_run = self.get_job_run(run)
         if (
             job_run
@@ -218,6 +221,10 @@ class Approver:
             return f"run {job_run.id} has not finished"
         problem = self._store.describe_synchronization(self._settings)
         return problem or difference or assessment.blocker
+
+    def _list_departed_silos(self, run: Run, proposal: Proposal) -> tuple[str, ...]:
+        is_amendment = proposal is not run.proposal
+        return self._settings.list_departed_silos(run.submission) if is_amendment else ()
 
     def _find_manual_reason(self, run: Run, assessment: Assessment) -> str:
         """A disclosure comes first, because an operator must know it before `approve`."""
@@ -271,4 +278,5 @@ class Approver:
             private_seed=seed,
             warm_start=warm_start.digest if warm_start else "",
             max_private_runs=settings.policy.max_private_runs if is_automatic else None,
+            departed_silos=self._list_departed_silos(run, proposal),
         )

@@ -59,6 +59,7 @@ class Assessment(msgspec.Struct, frozen=True):
         private_seed: The seed or EVALUATION_SEED, if the job is private and the party is a bank.
         warm_start: At a bank, the model that the job names.
         cache_name: Equal for runs whose silos can share their scanned and prepared rows.
+        allows_fetch: Whether `refusal` applies only to training, and not to a released model.
     """
 
     refusal: str = ""
@@ -66,6 +67,7 @@ class Assessment(msgspec.Struct, frozen=True):
     private_seed: int | None = None
     warm_start: WarmStart | None = None
     cache_name: str = ""
+    allows_fetch: bool = False
 
 
 async def request_assessment(request: AssessmentRequest) -> Assessment | None:
@@ -102,7 +104,7 @@ def assess_job(request: AssessmentRequest) -> Assessment:
         if not request.is_bank:
             return Assessment()
         release_policy.check_plaintext(job, policy.allow_plaintext)
-        release_policy.check_gradient_sharing(
+        refusal = release_policy.find_minimums_refusal(
             model, policy.allow_gradient_sharing, policy.allow_intermediate_validation
         )
     except DuotrainError as error:
@@ -122,7 +124,14 @@ def assess_job(request: AssessmentRequest) -> Assessment:
     cache_key = msgspec.json.encode([inputs, job.get_output_width()], order="sorted")
     cache_name = hashlib.sha256(cache_key).hexdigest()[:16]
     seed = EVALUATION_SEED if job.training.is_evaluation else job.seed
-    return Assessment("", blocker, seed if is_private else None, warm_start, cache_name)
+    return Assessment(
+        _name_policy_keys(refusal or ""),
+        blocker,
+        seed if is_private else None,
+        warm_start,
+        cache_name,
+        allows_fetch=True,
+    )
 
 
 def check_warm_start(job: "Job") -> None:

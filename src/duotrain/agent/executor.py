@@ -10,6 +10,7 @@ from duotrain.agent import runner
 from duotrain.agent.approver import Approver
 from duotrain.agent.assessment import Assessment
 from duotrain.agent.launch_plan import (
+    FETCH_LINGER_SECONDS,
     ChangedModelError,
     create_launch,
     read_started_consortium,
@@ -29,8 +30,14 @@ from duotrain.agent.run_files import (
 from duotrain.agent.run_list import list_released_steps, read_released_result
 from duotrain.agent.runs import OPEN_STATES, Run, get_slot_holders
 from duotrain.agent.settings import Settings
-from duotrain.agent.slots import SILO, STANDBY
-from duotrain.agent.statements import Outcome, OutcomeState, sanitize_text
+from duotrain.agent.slots import COORDINATOR, SILO, STANDBY
+from duotrain.agent.spare_nodes import (
+    get_failure_reason,
+    get_replica_name,
+    has_spare_nodes,
+    list_running_nodes,
+)
+from duotrain.agent.statements import NodeReport, NodeState, Outcome, OutcomeState, sanitize_text
 from duotrain.agent.store import StatementStore
 from duotrain.errors import ConfigError, DuotrainError
 from duotrain.storage.atomic_file import PRIVATE_DIRECTORY_MODE, create_directory
@@ -52,6 +59,7 @@ class Executor:
         self.notes: dict[str, str] = {}
         """By run ID, why this machine has not started a run that holds a slot."""
         self._settings, self._store, self._approver = settings, store, approver
+        self._replica_name = get_replica_name(settings.options.replica)
         self._children: list[subprocess.Popen[bytes]] = []
         self._occupied_slots: dict[str, int] = {}
         self._stop_times: dict[str, float] = {}
@@ -78,10 +86,14 @@ class Executor:
             elif launch := files.read_launch():
                 self._occupied_slots[run_id] = launch.slot
                 if run:  # Otherwise the audit log has not caught up.
+                    self._report_failures(run, files.read_failures(run.revision))
                     self._check_runner(run, launch, slots.get(run_id))
         for run in index.list_runs():
             if run.stops and run.id not in self.running_ids | self._checked_stop_ids:
                 self._report_stop(run)
+        if self._settings.options.replica and self._store.synchronized_servers:
+            for run in get_slot_holders(index.list_runs()).values():
+                self._publish_node_state(run, self._replica_name, "running")
         # Every party starts the earliest assignments first, so no two wait for each other.
         for rank, (slot, run) in enumerate(get_slot_holders(index.list_runs()).items()):
             if run.id in self.running_ids or slot in self._occupied_slots.values():
@@ -127,7 +139,7 @@ class Executor:
             self._get_files(run.id).request_stop()
         elif run.id not in self._current_consortium_ids and run.revision == launch.revision:
             self._current_consortium_ids.add(run.id)
-            if difference := self._settings.describe_party_difference(run.submission, False):
+            if difference := self._settings.describe_run_difference(run):
                 _LOGGER.warning(
                     "run %s keeps its parties, although %s; cancel it to end their access",
                     run.id,
@@ -156,10 +168,14 @@ class Executor:
             return ""
         if result and result.state == "failed":
             return result.reason
+        is_bank_fetch = run.is_fetching and settings.role == "silo"
+        if result and is_bank_fetch:  # The coordinators would end again before a late replica.
+            return ""
         if result and run.id not in self._start_times:  # The runner ended while no agent ran.
             self._start_times[run.id] = time.monotonic()
         outcome = run.outcomes.get(settings.name)
-        if outcome and outcome.state == "finished" and not files.job_path.exists():
+        has_finished = outcome and outcome.state == "finished" and not is_bank_fetch
+        if has_finished and not files.job_path.exists():
             return ""  # The nodes' state is lost, and they must not train again.
         delay_seconds = FINISH_TIMEOUT_SECONDS if result else RESTART_DELAY_SECONDS
         if time.monotonic() < self._start_times.get(run.id, -delay_seconds) + delay_seconds:
@@ -167,18 +183,21 @@ class Executor:
         problem = self._store.describe_synchronization(settings)
         if problem and not files.job_path.exists():
             return problem
-        difference = settings.describe_party_difference(run.submission, is_exact=False)
+        difference = settings.describe_run_difference(run)
         if difference and not read_started_consortium(files, run):
             return difference
         assessment = self._approver.get_assessment(run.id)
         if assessment is None or job_run is None or not (job_run is run or settings.is_primary):
             return ""
-        refusal = assessment.refusal or self._approver.find_disclosure_conflict(run)
+        refusal = "" if run.is_fetching and assessment.allows_fetch else assessment.refusal
+        refusal = refusal or self._approver.find_disclosure_conflict(run)
         if job_run is not run and settings.role == "silo" and not self._read_model_result(job_run):
             refusal = f"this bank lacks the model of run {job_run.id}; `submit --amend` fetches it"
         if refusal:
             if settings.is_primary:
                 self._publish_outcome(run, "failed", reason=refusal)
+            elif settings.options.replica:
+                self._report_failures(run, {SILO: refusal})
             return refusal
         if not assessment.blocker:
             self._start_runner(run, job_run, slot, assessment)
@@ -211,20 +230,54 @@ class Executor:
         self.running_ids.add(run.id)
 
     def _report_result(self, run: Run) -> RunnerResult | None:
-        """Publish the result of the last runner. A run continues without a spare node."""
-        settings, result = self._settings, self._get_files(run.id).read_result(run.revision)
-        if result is None:
-            return None
-        if result.state == "finished":  # A standby's first coordinator may be lost for good.
-            is_reported = settings.is_primary or STANDBY in settings.node_names
-        else:
-            is_reported = not (settings.options.replica or settings.node_names == [STANDBY])
-        if is_reported:
-            reason = result.reason
-            if reason and self._settings.role == "silo":
-                reason = "the silo failed; `duotrain runs` at this bank shows the cause"
-            self._publish_outcome(run, result.state, result.step, reason)
+        """Publish the result of the last runner."""
+        settings, files = self._settings, self._get_files(run.id)
+        result, failures = files.read_result(run.revision), files.read_failures(run.revision)
+        if result and result.state == "failed":
+            reasons = dict.fromkeys(settings.node_names, result.reason)
+            self._report_failures(run, reasons, result.step)
+            return result
+        self._report_failures(run, failures)
+        if result and settings.options.replica:
+            if run.is_fetching:
+                self._publish_node_state(run, self._replica_name, "finished")
+        # A standby's first coordinator may be lost for good. A worker does not know the result.
+        elif result and {SILO, COORDINATOR, STANDBY} & (set(settings.node_names) - failures.keys()):
+            self._publish_outcome(run, "finished", result.step)
         return result
+
+    def _report_failures(self, run: Run, reasons: dict[str, str], step: int = 0) -> None:
+        """Report failed nodes of this machine. The party fails only if it has no spare for them."""
+        settings = self._settings
+        if not reasons or settings.name in run.outcomes:
+            return
+        if settings.role == "silo":
+            reason = "the silo failed; `duotrain runs` at this bank shows the cause"
+            reasons = {self._replica_name: reason}
+        if has_spare_nodes(run, settings.name, reasons) or (
+            run.is_fetching and settings.options.replica
+        ):
+            for name, reason in reasons.items():
+                self._publish_node_state(run, name, "failed", reason)
+        # A returning machine first has to learn of the replicas that started in its absence.
+        elif settings.role != "silo" or self._store.synchronized_servers:
+            reason = get_failure_reason(run, settings.name, reasons)
+            self._publish_outcome(run, "failed", step, reason)
+
+    def _publish_node_state(self, run: Run, name: str, state: NodeState, reason: str = "") -> None:
+        """A node has at most two reports per revision. A verification run has no spare nodes."""
+        report = run.node_reports.get((self._settings.name, name))
+        is_reported = report and (state == "running" or report.state != "running")
+        if not is_reported and not run.submission.verified_run_id:
+            report = NodeReport(
+                party=self._settings.name,
+                run_id=run.id,
+                revision=run.revision,
+                node=name,
+                state=state,
+                reason=sanitize_text(reason),
+            )
+            self._store.publish_statements(self._settings, [report])
 
     def _read_model_result(self, run: Run) -> dict[str, Any]:
         """Return this bank's result.json if it is that of the run's final release, or else {}."""
@@ -239,11 +292,26 @@ class Executor:
         if run.state != "finished" and step is not None:
             self._publish_outcome(run, "stopped", step)
 
+    def _is_replica_fetching(self, run: Run, state: OutcomeState) -> bool:
+        """Return whether an outcome would end the fetch before a further replica has the model.
+
+        The coordinators end once one replica of each bank has it, and are then started again.
+        """
+        if not run.is_fetching:
+            return False
+        if self._settings.role == "silo":
+            return bool(list_running_nodes(run, self._settings.name))
+        launch = self._get_files(run.id).read_launch()
+        has_timed_out = launch is not None and time.time() > launch.time + FETCH_LINGER_SECONDS
+        silo_names = set(run.submission.silos) & {name for name, _ in run.node_reports}
+        is_waiting = any(list_running_nodes(run, name) for name in silo_names)
+        return is_waiting and state == "finished" and not has_timed_out
+
     def _publish_outcome(
         self, run: Run, state: OutcomeState, step: int = 0, reason: str = ""
     ) -> None:
         """A party signs one outcome per revision."""
-        if self._settings.name in run.outcomes:
+        if self._settings.name in run.outcomes or self._is_replica_fetching(run, state):
             return
         _LOGGER.info("run %s has %s at step %d", run.id, state, step)
         outcome = Outcome(

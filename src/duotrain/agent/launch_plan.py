@@ -18,16 +18,19 @@ from duotrain.agent.slots import (
     get_layout,
     get_node_addresses,
     get_slot_server,
+    list_node_groups,
     select_layout,
 )
 from duotrain.config.consortium import (
     Address,
     Consortium,
     Server,
+    Silo,
     load_consortium,
     write_consortium,
 )
 from duotrain.errors import ConfigError, DuotrainError
+from duotrain.net.identities.identity import DEFAULT_VALIDITY
 from duotrain.storage.atomic_file import PRIVATE_DIRECTORY_MODE, create_directory, open_replacement
 from duotrain.system.resources import read_memory_limits
 from duotrain.verification.result import (
@@ -62,6 +65,7 @@ def write_run_consortium(settings: Settings, run: Run, job_run: Run, slot: int) 
     silos = {
         silo.name: silo for each in (previous, settings.consortium) if each for silo in each.silos
     }
+    silos |= {name: _create_departed_silo(name) for name in run.current_proposal.departed_silos}
     current_servers = [get_slot_server(server, slot) for server in settings.consortium.servers]
     names = [server.name for server in current_servers]
     is_current = names == [run.submission.orchestrator, run.submission.helper]
@@ -83,6 +87,13 @@ def write_run_consortium(settings: Settings, run: Run, job_run: Run, slot: int) 
     consortium = Consortium(servers[0], servers[1], run_silos, job_run.table)
     write_consortium(files.consortium_path, consortium)
     return consortium
+
+
+def _create_departed_silo(name: str) -> Silo:
+    """The run keeps the bank's name. Nobody has the key of this certificate, so none connects."""
+    from duotrain.net.identities.certificates import create_key_and_certificate
+
+    return Silo(name, (create_key_and_certificate(name, DEFAULT_VALIDITY)[1],))
 
 
 def read_started_consortium(files: RunFiles, run: Run) -> Consortium | None:
@@ -145,7 +156,11 @@ def create_launch(
     nodes = tuple(_create_node(settings, run, job_run, name, addresses.get(name)) for name in names)
     if not nodes:
         raise ConfigError("the run began without this machine's nodes; an amendment adds them")
-    return Launch(run.revision, slot, max_memory_bytes, nodes, verified_directory, time.time())
+    server_index = int(party is consortium.helper)
+    groups = list_node_groups(get_layout(consortium), server_index) if addresses else ()
+    return Launch(
+        run.revision, slot, max_memory_bytes, nodes, verified_directory, time.time(), groups
+    )
 
 
 def list_consents(settings: Settings, run: Run) -> list[str]:

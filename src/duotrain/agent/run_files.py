@@ -37,6 +37,15 @@ class Launch(msgspec.Struct, frozen=True):
     """In a bank's verification run, the state directory whose model the silo verifies."""
     time: float = 0.0
     """Unix seconds. A node's older files may be those of an earlier revision."""
+    node_groups: tuple[tuple[str, ...], ...] = ()
+    """The runner fails once all nodes of a group have failed, or all of its own."""
+
+
+class NodeFailures(msgspec.Struct, frozen=True):
+    """By node name, the final failures after which the runner has kept its other nodes."""
+
+    revision: int
+    reasons: dict[str, str]
 
 
 class RunnerResult(msgspec.Struct, frozen=True):
@@ -75,6 +84,10 @@ class RunFiles:
         return self.path / "outcome.json"
 
     @property
+    def failures_path(self) -> Path:
+        return self.path / "failures.json"
+
+    @property
     def lock_path(self) -> Path:
         return self.path / "runner.lock"
 
@@ -102,6 +115,10 @@ class RunFiles:
     def read_result(self, revision: int) -> RunnerResult | None:
         result = read_json_file(self.result_path, RunnerResult)
         return result if result and result.revision == revision else None
+
+    def read_failures(self, revision: int) -> dict[str, str]:
+        failures = read_json_file(self.failures_path, NodeFailures)
+        return failures.reasons if failures and failures.revision == revision else {}
 
     def has_runner(self) -> bool:
         """Return whether the runner or any of its nodes is alive."""

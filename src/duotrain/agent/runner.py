@@ -4,6 +4,7 @@ The arguments are the run's directory and a descriptor that holds the lock on it
 """
 
 import contextlib
+import math
 import sys
 import time
 from pathlib import Path
@@ -12,11 +13,13 @@ import psutil
 
 from duotrain.agent.run_files import (
     Launch,
+    NodeFailures,
     RunFiles,
     RunnerResult,
     read_node_result,
     write_json_file,
 )
+from duotrain.agent.slots import COORDINATOR
 from duotrain.launcher.supervisor import (
     MAX_CRASHES_WITHOUT_COMMIT,
     Node,
@@ -45,12 +48,24 @@ def supervise_run(files: RunFiles, lock_descriptor: int) -> None:
         for node in launch.nodes
     ]
     supervisor = Supervisor(nodes, files.path / "processes.json")
-    supervisor.suspended_parties = supervisor.finished_parties  # A finished node stays stopped.
     max_step, result = 0, None
+    failures, failure_write_time = files.read_failures(launch.revision), math.inf
     try:
         with supervisor.manage_processes(lock_descriptor):
             while is_current() and result is None:
-                supervisor.poll_nodes()
+                supervisor.suspended_parties = supervisor.finished_parties | failures.keys()
+                try:
+                    supervisor.poll_nodes()
+                except NodeFailedError as error:
+                    failures[error.party_name] = str(error)
+                    failure_write_time = time.monotonic() + FAILURE_DELAY_SECONDS
+                _check_failures(launch, failures)
+                if time.monotonic() > failure_write_time and is_current():
+                    with contextlib.suppress(OSError):  # On a full disk, the next poll writes.
+                        write_json_file(
+                            files.failures_path, NodeFailures(launch.revision, failures)
+                        )
+                        failure_write_time = math.inf
                 _check_memory(launch, supervisor)
                 if (step := _read_step(nodes)) > max_step:
                     supervisor.record_progress()
@@ -58,7 +73,8 @@ def supervise_run(files: RunFiles, lock_descriptor: int) -> None:
                 for node in nodes:  # As under systemd, a transient failure is retried without end.
                     if node.earliest_start_time > time.monotonic():
                         node.crash_count = min(node.crash_count, MAX_CRASHES_WITHOUT_COMMIT - 2)
-                if len(supervisor.finished_parties) == len(nodes):
+                is_stored = failure_write_time == math.inf
+                if is_stored and len(supervisor.finished_parties | failures.keys()) == len(nodes):
                     directory = launch.verified_directory
                     verified_result = read_node_result(Path(directory)) if directory else {}
                     result = RunnerResult(launch.revision, "finished", step, "", verified_result)
@@ -69,6 +85,13 @@ def supervise_run(files: RunFiles, lock_descriptor: int) -> None:
         time.sleep(FAILURE_DELAY_SECONDS)
     if result and is_current():
         write_json_file(files.result_path, result)
+
+
+def _check_failures(launch: Launch, failures: dict[str, str]) -> None:
+    """Raise NodeFailedError unless a run can continue without `failures`."""
+    groups = *launch.node_groups, [node.name for node in launch.nodes]
+    if any(all(name in failures for name in group) for group in groups):
+        raise NodeFailedError(failures.get(COORDINATOR) or next(iter(failures.values())))
 
 
 def _read_step(nodes: list[Node]) -> int:

@@ -12,12 +12,14 @@ from typing import Literal, TypeAlias, TypeVar
 
 from msgspec.structs import replace
 
+from duotrain.agent.slots import COORDINATOR, STANDBY
 from duotrain.agent.statements import (
     Amendment,
     Approval,
     Assignment,
     Cancellation,
     Layout,
+    NodeReport,
     Outcome,
     Rejection,
     Statement,
@@ -37,13 +39,17 @@ _S = TypeVar("_S", bound=Statement)
 
 @dataclass(frozen=True)
 class Proposal:
-    """A submission or an amendment, with the decisions on it by party name."""
+    """A submission or an amendment, with the decisions on it by party name.
+
+    An amendment needs no approval of its `departed_silos`, and its nodes run without them.
+    """
 
     id: str
     statement: Submission | Amendment
     approvals: dict[str, Approval]
     rejections: dict[str, Rejection]
     missing_parties: tuple[str, ...]
+    departed_silos: frozenset[str] = frozenset()
 
     @property
     def is_approved(self) -> bool:
@@ -81,8 +87,12 @@ class Run:
         self._statements = {key: each for key, each in ordered if each.party in parties}
         self._approvals = defaultdict[str, dict[str, Approval]](dict)
         self._rejections = defaultdict[str, dict[str, Rejection]](dict)
+        self._departures = defaultdict[tuple[str, str], set[str]](set)
         for approval in self._select(Approval):
             self._approvals[approval.proposal_id][approval.party] = approval
+            if approval.departed_silos:
+                key = approval.proposal_id, approval.party
+                self._departures[key].update(approval.departed_silos)
         for rejection in self._select(Rejection):
             self._rejections[rejection.proposal_id][rejection.party] = rejection
         self.proposal = self._create_proposal(run_id, submission)
@@ -94,7 +104,15 @@ class Run:
         self.table, self.revision, self.table_revision = RunTable(run_id), 0, 0
         self.current_proposal = self.proposal
         """The proposal that started this revision."""
+        self._expected_silos = set(submission.silos)
+        """The banks that no amendment since the table's last change has declared departed."""
         self._apply_amendments()
+        reports = (each for each in self._select(NodeReport) if each.revision == self.revision)
+        self.node_reports = {
+            (each.party, each.node): each
+            for each in sorted(reports, key=lambda each: each.state != "running")
+        }
+        """By party and node name. A node's end replaces the report that it runs."""
         # A party's "finished" is final, so it is sorted last.
         outcomes = sorted(self._select(Outcome), key=lambda each: each.state == "finished")
         self.outcomes = {each.party: each for each in outcomes if each.revision == self.revision}
@@ -154,8 +172,30 @@ class Run:
 
     def _create_proposal(self, proposal_id: str, statement: Submission | Amendment) -> Proposal:
         approvals, rejections = self._approvals[proposal_id], self._rejections[proposal_id]
-        missing_parties = tuple(name for name in self.submission.parties if name not in approvals)
-        return Proposal(proposal_id, statement, approvals, rejections, missing_parties)
+        is_amendment = isinstance(statement, Amendment)
+        departed = self._find_departed_silos(proposal_id) if is_amendment else frozenset()
+        missing_parties = tuple(
+            name
+            for name in self.submission.parties
+            if name not in approvals and name not in departed
+        )
+        return Proposal(proposal_id, statement, approvals, rejections, missing_parties, departed)
+
+    def _find_departed_silos(self, proposal_id: str) -> frozenset[str]:
+        """Return the banks that both servers, a bank and every remaining bank declare departed.
+
+        No further statement removes a bank from the result, so an approved amendment stays so.
+        """
+        submission = self.submission
+
+        def get_departures(name: str) -> set[str]:
+            return self._departures.get((proposal_id, name), set())
+
+        names = get_departures(submission.orchestrator) & get_departures(submission.helper)
+        remaining_names = set(submission.silos) - names
+        names &= set(submission.silos)
+        names &= set[str]().union(*map(get_departures, submission.silos))
+        return frozenset(names.intersection(*map(get_departures, remaining_names)))
 
     def _apply_amendments(self) -> None:
         """Their order is that of the approvals' median time, which no single clock decides."""
@@ -168,6 +208,8 @@ class Run:
                 self.current_proposal = amendment
                 if (table := _amend_table(self.table, amendment.statement)) != self.table:
                     self.table, self.table_revision = table, self.revision
+                    self._expected_silos = set(self.submission.silos)
+                self._expected_silos -= amendment.departed_silos
 
     def _is_end_confirmed(self, party_names: set[str]) -> bool:
         """The servers end only once each bank has the model, so a dead bank's agent holds no slot.
@@ -175,7 +217,7 @@ class Run:
         No server can confirm a verification.
         """
         submission = self.submission
-        return party_names.issuperset(submission.silos) or (
+        return party_names.issuperset(self._expected_silos or submission.silos) or (
             party_names >= {submission.orchestrator, submission.helper}
             and not submission.verified_run_id
         )
@@ -205,12 +247,20 @@ class Run:
             return "pending", ""
         for rejection in self.current_proposal.rejections.values():
             return "failed", quote_claim(rejection.party, rejection.reason)
-        # A server's outcome has the cause of a halt, which a bank's never quotes.
+        # A server's outcome or report has the cause of a halt, which a bank's never quotes.
         silo_names = set(self.submission.silos)
+        failures = [each for each in self.node_reports.values() if each.state == "failed"]
         for outcome in sorted(self.outcomes.values(), key=lambda each: each.party in silo_names):
             if outcome.state == "failed":
-                return "failed", quote_claim(outcome.party, outcome.reason)
-        return "training" if self.assignment else "queued", ""
+                causes = [each for each in failures if each.node in (COORDINATOR, STANDBY)]
+                return "failed", _quote_reasons(
+                    outcome, *causes[-1:] * (outcome.party in silo_names)
+                )
+        return ("training", _quote_reasons(*failures[-1:])) if self.assignment else ("queued", "")
+
+
+def _quote_reasons(*statements: Outcome | NodeReport) -> str:
+    return "; ".join(quote_claim(each.party, each.reason) for each in statements)
 
 
 def _amend_table(table: RunTable, amendment: Amendment) -> RunTable:

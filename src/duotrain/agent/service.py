@@ -81,10 +81,7 @@ class Agent:
                     run
                     for run in store.index.list_runs()
                     if run.needs_nodes
-                    and (
-                        run.assignment
-                        or not settings.describe_party_difference(run.submission, is_exact=False)
-                    )
+                    and (run.assignment or not settings.describe_run_difference(run))
                 ]
                 assignments = plan_assignments(
                     runs, settings.name, store.index.max_sequence, get_layout(settings.consortium)
@@ -170,9 +167,9 @@ class Agent:
             if info.state == "training" and run.needs_nodes and run.id not in holder_ids:
                 info.state = "queued"
             if info.state == "queued":
-                info.reason = settings.describe_party_difference(run.submission, is_exact=False)
+                info.reason = settings.describe_run_difference(run)
             elif info.is_open:
-                info.reason = notes.get(info.id, "")
+                info.reason = notes.get(info.id) or (run.reason if run.state == "training" else "")
             elif run.is_fetching and not info.reason:
                 short_id = run.current_proposal.id[:12]
                 fetch = f"the servers serve the model again; `duotrain reject {short_id}` ends that"

@@ -1,11 +1,12 @@
 """An agent's options, and the content of its identity, consortium file and policy file."""
 
 import contextlib
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
 from duotrain.agent.policy import Policy, load_policy
+from duotrain.agent.runs import Run
 from duotrain.agent.slots import COORDINATOR, SILO, check_slot_addresses, get_node_addresses
 from duotrain.agent.statements import Submission
 from duotrain.config.consortium import Address, Consortium, Server, load_consortium
@@ -62,10 +63,17 @@ class Member:
             )
         self.pinned_certificates = PinnedCertificates(identity, self.consortium)
 
-    def describe_party_difference(self, submission: Submission, is_exact: bool) -> str:
+    def list_departed_silos(self, submission: Submission) -> tuple[str, ...]:
+        """Return the run's banks that the consortium file does not list."""
+        return tuple(sorted(set(submission.silos) - {silo.name for silo in self.consortium.silos}))
+
+    def describe_party_difference(
+        self, submission: Submission, is_exact: bool, departed_silos: Collection[str] = ()
+    ) -> str:
         """Return why the consortium file does not have the run's parties, or an empty string.
 
         Unless `is_exact`, the file may have further banks, which joined after the approval.
+        It may lack `departed_silos`.
         """
         names = [server.name for server in self.consortium.servers]
         if names != [submission.orchestrator, submission.helper]:
@@ -73,7 +81,7 @@ class Member:
         silo_names = {silo.name for silo in self.consortium.silos}
         if len(set(submission.parties)) < len(submission.parties):
             return "the run names a party twice"
-        for name in sorted(set(submission.silos) - silo_names):
+        for name in sorted(set(submission.silos).difference(silo_names, departed_silos)):
             return f"the run includes {name!r}, which is no bank of the consortium file"
         for name in sorted(silo_names - set(submission.silos)) if is_exact else ():
             return f"the run omits the bank {name!r} of the consortium file"
@@ -93,6 +101,13 @@ class Settings(Member):
         """Only one agent of a party decides by its policy and listens."""
         if isinstance(self.party, Server):
             check_slot_addresses(self.consortium, self.policy.max_concurrent_runs)
+
+    def describe_run_difference(self, run: Run) -> str:
+        """Return why the consortium file does not let this party start `run`, or ""."""
+        departed_silos = run.current_proposal.departed_silos
+        if self.name in departed_silos:
+            return "the other parties have amended the run without this bank"
+        return self.describe_party_difference(run.submission, False, departed_silos)
 
     def is_current(self) -> bool:
         return self.file_versions == self.options.get_file_versions()

@@ -34,6 +34,12 @@ def get_layout(consortium: Consortium) -> Layout:
     return Layout(len(helper.workers), (bool(orchestrator.standby), bool(helper.standby)))
 
 
+def list_node_groups(layout: Layout, server_index: int) -> tuple[tuple[str, ...], ...]:
+    """Return the server's coordinators and its workers. A run needs one node of each group."""
+    coordinators = (COORDINATOR, STANDBY) if layout.has_standbys[server_index] else (COORDINATOR,)
+    return coordinators, tuple(f"worker-{index}" for index in range(layout.worker_count))
+
+
 def select_layout(servers: Sequence[Server], layout: Layout) -> list[Server] | None:
     """Return `servers` with only the processes of `layout`, or None if they lack one."""
     selected = []

@@ -34,6 +34,7 @@ Digest = Annotated[str, Meta(pattern=DIGEST_PATTERN)]
 SlotCount = Annotated[int, Meta(ge=1, le=MAX_SLOT_COUNT)]
 Count = Annotated[int, Meta(ge=0, le=MAX_RELEASE_STEP)]
 OutcomeState: TypeAlias = Literal["finished", "failed", "stopped"]
+NodeState: TypeAlias = Literal["running", "failed", "finished"]
 
 
 class InvalidStatementError(DuotrainError):
@@ -88,7 +89,8 @@ class Approval(_Statement, frozen=True, kw_only=True, tag="approval"):
     `warm_start` of a private run, so that its own approvals are the complete record of what it has
     disclosed. `repeat_count` is the number of related runs of which its operator knew, and
     `max_private_runs` is the limit under which an automatic approval was made. `warm_start` is
-    empty without one, and None in an approval of release 0.3.0.
+    empty without one, and None in an approval of release 0.3.0. An approval of an amendment has
+    in `departed_silos` the run's banks that the party's consortium file no longer lists.
     """
 
     run_id: Id
@@ -100,6 +102,7 @@ class Approval(_Statement, frozen=True, kw_only=True, tag="approval"):
     warm_start: Annotated[str, Meta(pattern=r"\A([0-9a-f]{64})?\Z")] | None = None
     repeat_count: Count = 0
     max_private_runs: Annotated[int, Meta(ge=0)] | None = None
+    departed_silos: tuple[Text, ...] = ()
 
 
 class Rejection(_Statement, frozen=True, kw_only=True, tag="rejection"):
@@ -146,8 +149,21 @@ class Outcome(_Statement, frozen=True, kw_only=True, tag="outcome"):
     reason: Text = ""
 
 
+class NodeReport(_Statement, frozen=True, kw_only=True, tag="node"):
+    """One machine tells its party's other machines the state of a node in this revision.
+
+    It changes no run's state. The party's agents decide from these reports on its `Outcome`.
+    """
+
+    run_id: Id
+    revision: Count
+    node: Text
+    state: NodeState
+    reason: Text = ""
+
+
 Statement: TypeAlias = (
-    Submission | Amendment | Approval | Rejection | Cancellation | Assignment | Outcome
+    Submission | Amendment | Approval | Rejection | Cancellation | Assignment | Outcome | NodeReport
 )
 _STATEMENT_DECODER: msgspec.json.Decoder[Statement] = msgspec.json.Decoder(Statement)
 

@@ -53,7 +53,11 @@ _WATCHDOG_SCRIPT = "trap '' HUP INT TERM; read -r line; kill -s KILL 0"
 
 
 class NodeFailedError(DuotrainError):
-    """A node reported a final failure or keeps crashing."""
+    """A node reported a final failure or keeps crashing. `party_name` is that of its `Node`."""
+
+    def __init__(self, message: str, party_name: str = "") -> None:
+        super().__init__(message)
+        self.party_name = party_name
 
 
 @dataclass(eq=False)
@@ -189,7 +193,7 @@ class Supervisor:
         node.process, node.child_process_ids = None, []
         if process.returncode == EXIT_FINAL_FAILURE:
             name, text = find_claim_origin(node.party_name, _read_last_error(node))
-            raise NodeFailedError(f"{name}: {text}")
+            raise NodeFailedError(f"{name}: {text}", node.party_name)
         # A node also exits with 0 after SIGTERM, so only its status shows that it has finished.
         if status and status.state == "finished":
             node.finished_at = time.monotonic()
@@ -218,7 +222,8 @@ class Supervisor:
             raise NodeFailedError(
                 f"{node.party_name} exited {node.crash_count + node.kill_count} times without a "
                 f"commit in between, last with status {process.returncode} "
-                f"({_read_last_error(node)}); see {node.state_directory / LOG_FILE}"
+                f"({_read_last_error(node)}); see {node.state_directory / LOG_FILE}",
+                node.party_name,
             )
 
     def _stop_nodes(self) -> None:

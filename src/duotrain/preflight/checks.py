@@ -50,10 +50,10 @@ from duotrain.preflight.throughput_estimate import StepPredictor
 from duotrain.protocol.data_messages import Message
 from duotrain.protocol.messages import ENCRYPTED_METRICS_BYTES
 from duotrain.protocol.release_policy import (
-    check_gradient_sharing,
     check_job_size,
     check_plaintext,
     check_steps_option,
+    find_minimums_refusal,
 )
 from duotrain.reference.target_trial import find_target_refusal
 from duotrain.ring.types import WORD_BYTES
@@ -138,7 +138,7 @@ class Preflight:
         stages: list[dict[str, Callable[[], str | Iterator[CheckResult]]]] = [
             {"job": self._check_job, "consortium": self._check_consortium},
             {"identity": self._check_identity},
-            {"sharing": self._check_sharing},
+            {"sharing": self._check_consents},
             {
                 "certificates": self._check_certificates,
                 "data": self._check_data,
@@ -193,18 +193,25 @@ class Preflight:
         fingerprint = inspect_certificate(self._credential.certificate).fingerprint
         return f"{identity.name}, role {self._role}, certificate {fingerprint}"
 
-    def _check_sharing(self) -> str:
+    def _check_consents(self) -> Iterator[CheckResult]:
         """This precedes every connection."""
-        job, run = self._job, self._consortium.run
-        check_steps_option(job, run, stop_step=None)
+        options, run = self._options, self._consortium.run
+        check_steps_option(self._job, run, stop_step=None)
         if self._role != "silo":
-            return "only banks decide on gradient sharing"
-        check_plaintext(self._job, self._options.allows_plaintext)
-        check_gradient_sharing(
-            self._model,
-            self._options.allows_gradient_sharing,
-            self._options.allows_intermediate_validation,
-        )
+            yield CheckResult("sharing", "ok", "only banks decide on gradient sharing")
+            return
+        check_plaintext(self._job, options.allows_plaintext)
+        consents = options.allows_gradient_sharing, options.allows_intermediate_validation
+        if not (refusal := find_minimums_refusal(self._model, *consents)):
+            yield CheckResult("sharing", "ok", self._check_sharing())
+        elif has_run_begun(read_current_slot(options.state_directory), run):
+            message = f"the silo can fetch a released model, but refuses to train: {refusal}"
+            yield CheckResult("sharing", "warning", message)
+        else:
+            raise ConfigError(f"{refusal}. {REJOIN_REMEDY}")
+
+    def _check_sharing(self) -> str:
+        job, run = self._job, self._consortium.run
         if self._options.allows_gradient_sharing:
             return "this bank allows other banks to receive gradients, logits and early models"
         step = job.training.steps if run.release_step is None else run.release_step

@@ -121,6 +121,21 @@ def check_gradient_sharing(
     check_job_size(model.job, model.job.training.steps)
 
 
+def find_minimums_refusal(
+    model: SplitModel, is_allowed: bool, allows_intermediate_validation: bool
+) -> str | None:
+    """Return why this bank would not train the job, if it can still fetch a model of 0.3.0.
+
+    Raise ConfigError if that also needs a consent that this bank has not given.
+    """
+    check_gradient_sharing(model, is_allowed, allows_intermediate_validation, has_begun=True)
+    try:
+        check_gradient_sharing(model, is_allowed, allows_intermediate_validation)
+    except ConfigError as error:
+        return str(error)
+    return None
+
+
 def _check_fraction_resolution(fraction: float) -> None:
     """The split hashes are public, so two close fractions can enclose one chosen row or key."""
     if fraction != round(fraction, FRACTION_DIGIT_COUNT):

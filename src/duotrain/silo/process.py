@@ -23,7 +23,7 @@ from duotrain.monitoring.wait_report import SiloStatus
 from duotrain.net.endpoint import Endpoint
 from duotrain.nn.pytorch.inspection import serialize_cache
 from duotrain.protocol import messages
-from duotrain.protocol.release_policy import check_gradient_sharing
+from duotrain.protocol.release_policy import find_minimums_refusal
 from duotrain.runtime.congestion_detector import CongestionDetector
 from duotrain.runtime.disk_space import retry_write_periodically
 from duotrain.runtime.links import open_endpoint
@@ -115,11 +115,8 @@ class Silo:
         self._settings = settings
         self._process_count = process_count
         model = options.create_model()
-        check_gradient_sharing(
-            model,
-            options.allows_gradient_sharing,
-            options.allows_intermediate_validation,
-            has_begun=heads.head is not None,
+        self._minimums_refusal = find_minimums_refusal(
+            model, options.allows_gradient_sharing, options.allows_intermediate_validation
         )
         self._data = open_silo_data(settings)
         follower = SiloFollower(model, heads, options)
@@ -154,6 +151,8 @@ class Silo:
         options, follower, exit_gate = node.options, node.follower, node.exit_gate
         heads = follower.heads
         node.monitor.set_state("preparing")
+        if heads.head is None:  # Only the servers know whether the run has begun.
+            setup_refusal = setup_refusal or self._minimums_refusal
         follower.state.model_refusal = setup_refusal or follower.state.model_refusal
         try:
             inputs = await scan_inputs(options, self._data, follower.state.warm_start_digest)

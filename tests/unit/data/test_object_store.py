@@ -404,10 +404,10 @@ def test_damaged_copy_gives_no_incumbent_scores(s3_client, bucket, tmp_path):
         load_score_column(*arguments, get_file_signature(path), tmp_path / "b", False)
 
 
-@pytest.mark.xfail(reason="a cache directory keeps the files of one table path", strict=True)
 def test_runs_on_two_versions_of_a_table_keep_their_scans(s3_client, bucket, tmp_path):
     job, location, cache_directory = create_job(), f"{bucket}/rows.csv", tmp_path / "cache"
-    for index in range(2):
+
+    def open_version(index):
         (state_directory := tmp_path / str(index)).mkdir()
         put_object(s3_client, location, f"x,y\n{index},1\n5,0\n".encode())
         path = fetch_table(location, cache_directory, StoredRun(state_directory, None))
@@ -415,4 +415,10 @@ def test_runs_on_two_versions_of_a_table_keep_their_scans(s3_client, bucket, tmp
             job, scan_table(job, path, cache_directory, isolate=False).moments
         )
         open_table(job, path, statistics, cache_directory, isolate=False)
-    assert len(list(cache_directory.glob("*.scan"))) == 2
+        return set(cache_directory.glob("*.scan"))
+
+    first_scans, scans = open_version(0), open_version(1)
+    assert len(scans) == 2
+    (tmp_path / "0").rmdir()  # The next download removes the copy that has lost its last user.
+    assert open_version(2) & scans == scans - first_scans
+    assert len(list(cache_directory.glob("*.source"))) == 2

@@ -25,6 +25,7 @@ from duotrain.data.input_summary import InputSummary
 from duotrain.data.preparation.record_mapping import RecordMapping, create_record_mapping
 from duotrain.data.profiling.profile import HoldoutProfile, SuspectCells, TableProfile
 from duotrain.data.rows import Rows
+from duotrain.data.sources.files import is_in_s3_copy
 from duotrain.errors import StorageError
 from duotrain.ring.silo_kernels import compute_checksums, read_records
 from duotrain.ring.types import Words
@@ -37,6 +38,7 @@ from duotrain.system.internal_errors import describe_resource_error
 _FORMAT_VERSION = 9
 _KEY_BYTES = 32
 _NAME_LENGTH = 16
+_SOURCE_SUFFIX = "source"
 _SET_FIELD_NAMES = "populated_columns", "column_forms"
 
 
@@ -189,13 +191,27 @@ def open_temporary_cache(parent: Path) -> Iterator[Path]:
         yield Path(name)
 
 
+def record_s3_copy(path: Path, cache_directory: Path) -> None:
+    """If the table `path` is in an S3 copy, store that path for `remove_other_tables`."""
+    source_path = get_cache_path(path, cache_directory, _SOURCE_SUFFIX)
+    if is_in_s3_copy(path) and not source_path.exists():
+        with lock_cache_file(source_path), replace_cache_file(source_path) as file:
+            file.write(os.fsencode(path.resolve()))
+
+
 def remove_other_tables(path: Path) -> None:
     """Remove the cache files of other data paths than that of `path`, unless they are being built.
 
-    A process that has mapped such a file keeps its content.
+    A process that has mapped such a file keeps its content. The files of an S3 copy stay as long
+    as the copy, which exists only while a run uses it.
     """
+    kept_names = {path.name[:_NAME_LENGTH]}
+    for source_path in path.parent.glob(f"*.{_SOURCE_SUFFIX}"):
+        with suppress(OSError):
+            if os.path.lexists(source_path.read_bytes()):
+                kept_names.add(source_path.stem)
     for lock_path in path.parent.glob(f"{'?' * _NAME_LENGTH}.*.lock"):
-        if not lock_path.name.startswith(path.name[:_NAME_LENGTH]):
+        if lock_path.name[:_NAME_LENGTH] not in kept_names:
             with suppress(OSError), lock_path.open("a") as lock_file:
                 fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
                 for stale_path in sorted(path.parent.glob(f"{lock_path.stem}*")):

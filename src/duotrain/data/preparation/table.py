@@ -24,6 +24,7 @@ from duotrain.data.preparation.cache import (
     get_cache_path,
     lock_cache_file,
     read_scan,
+    record_s3_copy,
     remove_other_tables,
 )
 from duotrain.data.preparation.child_process import run_in_child
@@ -165,6 +166,7 @@ def _load_scan(
     columns = msgspec.json.encode([job.data, date_formats], order="sorted")
     key = compute_cache_key(signature, columns, rules, job.model.loss, job.get_output_width())
     with lock_cache_file(cache_path):
+        record_s3_copy(path, cache_directory)
         if (scan := read_scan(cache_path, key)) is None or (samples_rows and not scan.row_sample):
             request = BuildRequest(
                 job, str(path), signature, str(cache_path), key, samples_rows=samples_rows

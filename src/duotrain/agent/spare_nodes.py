@@ -1,0 +1,43 @@
+"""Derives from a party's `NodeReport`s whether it can continue a run without its failed nodes.
+
+A run's assignment lists a server's nodes. A bank has replica 0, and each further replica that has
+reported. A node whose machine is down counts as working, because it may return.
+"""
+
+from duotrain.agent.runs import Run
+from duotrain.agent.slots import COORDINATOR, STANDBY, list_node_groups
+from duotrain.agent.statements import Layout, NodeReport
+
+
+def get_replica_name(replica_index: int) -> str:
+    return f"replica-{replica_index}"
+
+
+def list_running_nodes(run: Run, party_name: str) -> set[str]:
+    """Return the nodes that have reported their start, and no end."""
+    return {each.node for each in _list_reports(run, party_name) if each.state == "running"}
+
+
+def has_spare_nodes(run: Run, party_name: str, reasons: dict[str, str]) -> bool:
+    """Return whether the party can train without its reported failures and those of `reasons`."""
+    if run.submission.verified_run_id:
+        return False
+    reports = _list_reports(run, party_name)
+    failed_names = {each.node for each in reports if each.state == "failed"} | reasons.keys()
+    if party_name in run.submission.silos:
+        names = list_running_nodes(run, party_name) | {get_replica_name(0)}
+        return bool(names - failed_names)
+    layout = (run.assignment and run.assignment.layout) or Layout(1, (False, False))
+    groups = list_node_groups(layout, run.submission.parties.index(party_name))
+    return not any(map(failed_names.issuperset, groups))
+
+
+def get_failure_reason(run: Run, party_name: str, reasons: dict[str, str]) -> str:
+    """Prefer a coordinator's reason, which has the remedy of a halt."""
+    reports = _list_reports(run, party_name)
+    known = {each.node: each.reason for each in reports if each.state == "failed"} | reasons
+    return known.get(COORDINATOR) or known.get(STANDBY) or next(iter(reasons.values()))
+
+
+def _list_reports(run: Run, party_name: str) -> list[NodeReport]:
+    return [each for each in run.node_reports.values() if each.party == party_name]

@@ -1,0 +1,90 @@
+"""Real agents, when a node with a spare fails or a bank leaves in mid-run."""
+
+import signal
+
+import pytest
+
+from duotrain import api
+from duotrain.storage.state_directory import LOCK_FILE_NAME
+from support.agent_harness import ALPHA, BETA, ENDLESS_JOB, GAMMA, SERVERS, create_agent_consortium
+from support.cluster_harness import wait_until
+
+pytestmark = pytest.mark.cluster
+
+
+@pytest.fixture
+def agents(tmp_path):
+    with create_agent_consortium(tmp_path) as consortium:
+        yield consortium
+
+
+def wait_for_progress(agents, machine, run_id):
+    step = agents.wait_for_run(machine, run_id, "training").committed_step
+    agents.wait_for_run(machine, run_id, "training", lambda run: run.committed_step > step + 20)
+
+
+def test_replica_one_serves_after_replica_zero_has_failed(agents):
+    agents.start_agents()
+    agents.start_agent(replica := f"{BETA}.1", "--replica", "1")
+    (run_id,) = agents.submit_job(ENDLESS_JOB)
+    wait_for_progress(agents, replica, run_id)
+    (agents.directory / "all" / f"{BETA}.parquet").rename(agents.directory / "moved.parquet")
+    agents.stop_agent(BETA, signal.SIGTERM)
+    agents.start_agents()
+    agents.wait_for_run(ALPHA, run_id, "training", lambda run: "the silo failed" in run.reason)
+    agents.wait_for_run(BETA, run_id, "training", lambda run: f"{BETA}.parquet" in run.reason)
+    wait_for_progress(agents, ALPHA, run_id)
+    agents.stop_agent(replica, signal.SIGTERM)
+    agents.start_agent(replica, "--replica", "1")
+    agents.wait_for_run("north", run_id, "failed")
+
+
+def test_fetch_gives_replica_one_the_model(agents):
+    agents.start_agents()
+    (run_id,) = agents.submit_job()
+    digest = agents.wait_for_run(BETA, run_id, "finished").model_digest
+    agents.start_agent(replica := f"{BETA}.1", "--replica", "1")
+    agents.wait_for_run(replica, run_id, "finished", lambda run: "lacks the result" in run.reason)
+    agents.amend_run(run_id)
+    agents.wait_for_run(replica, run_id, "finished", lambda run: run.model_digest == digest)
+    agents.wait_for_run("north", run_id, "finished", lambda run: not run.reason)
+
+
+@pytest.mark.parametrize("node_name", ["worker-0", "coordinator"])
+def test_run_finishes_without_a_failed_node_of_a_server(agents, node_name):
+    has_standby = node_name == "coordinator"
+    agents.write_consortium([ALPHA, BETA], has_standby, worker_count=2 - has_standby)
+    agents.write_policy(BETA, approval="manual")
+    agents.start_agents()
+    (run_id,) = agents.submit_job()
+    files = agents.get_run_files("north", run_id)
+    (files.path / node_name / LOCK_FILE_NAME).mkdir(parents=True)  # The node cannot open it.
+    api.approve_runs(run_id, agents.get_state_directory(BETA))
+    digest = agents.wait_for_run(BETA, run_id, "finished").model_digest
+    agents.wait_for_run("north", run_id, "finished")
+    assert list(files.read_failures(0)) == [node_name]
+    assert digest == agents.compute_reference_digest(agents.directory / "job.toml")
+
+
+def test_remaining_parties_release_the_model_without_a_departed_bank(agents):
+    agents.write_consortium([ALPHA, BETA, GAMMA])
+    agents.start_agents()
+    (run_id,) = agents.submit_job(ENDLESS_JOB)
+    wait_for_progress(agents, ALPHA, run_id)
+    agents.stop_agent(GAMMA, signal.SIGTERM)
+    agents.wait_for_run("north", run_id, "training", lambda run: GAMMA in run.waiting_for)
+    agents.stop_agent(BETA, signal.SIGTERM)
+    run = agents.wait_for_run("north", run_id, "training", lambda run: BETA in run.waiting_for)
+    step = run.committed_step
+    expected_digest = agents.compute_reference_digest(agents.directory / "job.toml", steps=step)
+    agents.replace_disk(BETA)  # No file of this machine has the departed bank's certificate.
+    agents.write_consortium([ALPHA, BETA])
+    for name in *SERVERS, ALPHA:
+        log_path = agents.directory / f"{name}.log"
+        wait_until(lambda path=log_path: "reloaded" in path.read_text(), "reload")
+    agents.start_agents()
+    agents.amend_run(run_id, release_step=step)
+    for name in ALPHA, BETA:
+        assert agents.wait_for_run(name, run_id, "finished").model_digest == expected_digest
+    for name in SERVERS:
+        agents.wait_for_run(name, run_id, "finished")
