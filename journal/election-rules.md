@@ -64,7 +64,7 @@ It also finds the three mutants of `terms.py` that had survived every test: a lo
 
 The first version allowed two commits and both kinds of bank disk in one search, and did not end in 100 s. Checking the commit after the last allowed one, and one kind of disk at a time, made it fit.
 Three banks with a bank's disk fault did not end in 60 s, so the searches with disk faults have one bank, which is a majority as the first of two banks is.
-The model has no rewinds, deferred banks or bank replicas, and its handshake has only one intermediate state.
+The model has no rewinds or pending records, only one search has bank replicas, and its handshake has only one intermediate state.
 
 **Wrong guess:** that a bank must also make each coordinator forget its earlier votes when it restarts. A linked pair has not asked for votes in its term, so none is in flight.
 
@@ -75,19 +75,14 @@ Rule 1 then keeps the replaced records, and stops their coordinator with an erro
 
 By reading, two different banks that are each restored during an election could also elect a second coordinator at each server. The model is too small for that.
 
-These wait for an operator, because each looks the same as a schedule in which the missing coordinator has confirmed further steps:
-
-- Every node restarts while a coordinator is down, and its server has yet to hold its election.
-- A coordinator crashes after it has asked for votes.
+Three schedules wait for an operator. [The attempts to end those waits](bugs/election-waits-for-an-operator.md) each failed in the model.
 
 A bank's replica with an earlier run's directory and the same run ID still halts a run, because it equals a replica that alone remembers what both servers have lost.
 A random default ID was not added, because parties that each write the consortium file would get different ones.
 
 A party that cannot reach a healthy active coordinator causes no takeover. That needs the parties' reports of whom they reach, and was not tried.
-A split vote, with a bank down, also waits. One candidate could concede through the banks, but that was not built.
-A second copy of replica 1 is admitted while the first is cut off, because it equals a replaced machine. The first is then refused.
 
-`tests/simulation/test_election_limits.py` has an expected failure for each wait and for the second copy.
+`tests/simulation/test_election_limits.py` has an expected failure for each wait.
 
 ## Costs
 

@@ -2,7 +2,8 @@
 
 A chain is a tuple of record IDs. Coordinator 2 * s + r is replica r of server s. Any role or vote
 may be delayed for ever, so the schedules include every partition and one-way link. A coordinator
-notices a lost link at any later time, as a paused one does. A step needs every bank.
+notices a lost link at any later time, as a paused one does. A step needs every bank,
+but with has_bank_replicas none of the processes that vote.
 """
 
 import copy
@@ -50,6 +51,8 @@ class Bounds(NamedTuple):
     """One such event replaces the backups of all nodes."""
     is_broadcast: bool = False
     """Each vote, and the loss of their link, reaches both coordinators at once."""
+    has_bank_replicas: bool = False
+    """A further replica of each bank, with any head, can train in place of the voter."""
     blocked_links: frozenset = frozenset()
     """(sender, receiver) pairs, in which a bank is "bank"."""
     properties: tuple = ("fork", "discard", "false loss")
@@ -412,7 +415,9 @@ class Model:
         return (
             chain is not None
             and all(self._can_confirm(state, name) for name in pair)
-            and all(is_prefix(bank.chain, chain) for bank in state.banks)
+            and (
+                self.bounds.has_bank_replicas or all(is_prefix(x.chain, chain) for x in state.banks)
+            )
         )
 
     def _store_state(self, state, pair, **fields):
@@ -437,7 +442,8 @@ class Model:
         parent = self._merge_chains(state, *pair)
         chain = (*parent, 1 + state.budget[0] if state.reported_chain else 0)
         state = self._store_state(state, pair, chain=chain, has_plan=False)
-        for index in range(len(state.banks)):
+        is_replica = self.bounds.has_bank_replicas and state.reported_chain
+        for index in () if is_replica else range(len(state.banks)):
             state = self._deliver_chain(self._connect_bank(state, index, pair), index, chain)
         return state._replace(reported_chain=chain)
 

@@ -1,14 +1,12 @@
 """Schedules that the election's rules do not handle. journal/election-rules.md has the reasons."""
 
 import pytest
-from msgspec.structs import replace
 
 from simulation.disk_image import DiskImage
 from simulation.scenario import SERVER_NAMES
 from simulation.standby_runs import start_run
 from simulation.test_stale_coordinators import create_earlier_images
 from simulation.test_standbys import STANDBY_NAMES, begin_training
-from simulation.world import Node
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no bank can catch up")
@@ -68,25 +66,6 @@ def test_standby_takes_over_from_a_coordinator_that_crashes_after_its_vote_reque
         run.run_for(1.5 * run.world.network.latency_seconds)
         run.lose_node("helper")
         assert run.run_for(20, lambda step=run.step: run.step > step + 2)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it equals a replaced machine")
-def test_second_copy_of_a_standby_is_refused_while_the_first_is_cut_off():
-    with start_run() as run:
-        begin_training(run)
-        heal_links = run.lose_node("helper.1", "isolation")
-        run.run_for(3)
-        world, consortium = run.world, run.world.consortium
-        helper = replace(consortium.helper, standby=consortium.helper.standby._replace(host="copy"))
-        world.consortium = replace(consortium, helper=helper)
-        errors = run.record_exits()
-        run.nodes["copy"] = Node("copy", "helper", 1, replica_index=1)
-        world.start_node(run.nodes["copy"])
-        run.run_for(3)
-        heal_links()
-        run.run_for(5)
-        assert "helper.1" not in errors
-        assert run.get_status("helper.1").state == "standby"
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it only has its coordinator's chain")

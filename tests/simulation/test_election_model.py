@@ -23,6 +23,8 @@ AFTER_TAKEOVER = Bounds(
 BOUNDS = {
     "partitions": Bounds(commit_count=2, properties=ALL_PROPERTIES),
     "three banks": ONE_SERVER._replace(bank_count=3, properties=ALL_PROPERTIES),
+    "bank replicas": Bounds(has_bank_replicas=True),
+    "restored banks after a takeover": AFTER_TAKEOVER._replace(coordinator_disk_count=0),
     "restarts": ONE_SERVER._replace(link_count=2, restart_count=1, properties=ALL_PROPERTIES),
     "restored banks": Bounds(bank_disk_count=2, bank_disks=("old",)),
     "restored banks with stored votes": Bounds(
@@ -209,6 +211,21 @@ MUTANTS = {
     "a candidate may lack the other server's last record": (
         Edit(f"{_VOTES}._has_every_record", "record_count >= pair_record_count and ", ""),
         "a sole coordinator's disk and lost votes",
+        "fork",
+    ),
+    # These two would end a wait of test_election_limits.py.
+    "a restarted bank needs only its head": (
+        Edit(f"{_VOTES}._has_every_record", "    is_start =", "    return True\n    is_start ="),
+        "restored banks after a takeover",
+        "fork",
+    ),
+    "a bank votes again once its candidate is unreachable": (
+        Edit(
+            f"{_VOTES}.choose_vote",
+            "vote.replica_index is not None",
+            "vote.replica_index in [role.replica_index for role in roles]",
+        ),
+        "bank replicas",
         "fork",
     ),
     "an empty standby starts a run": (

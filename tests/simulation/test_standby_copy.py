@@ -200,6 +200,27 @@ def test_final_plan_that_only_the_lower_ranked_coordinator_has_counts(name):
         assert run.nodes[name].get_image().read_file(FINAL_PLAN_FILE_NAME) == plan
 
 
+def test_second_copy_of_a_standby_is_refused_while_the_first_is_cut_off():
+    with start_run() as run:
+        begin_training(run)
+        heal_links = run.lose_node("helper.1", "isolation")
+        run.run_for(3)
+        world, consortium = run.world, run.world.consortium
+        helper = replace(consortium.helper, standby=consortium.helper.standby._replace(host="copy"))
+        world.consortium = replace(consortium, helper=helper)
+        errors = run.record_exits()
+        run.nodes["copy"] = Node("copy", "helper", 1, replica_index=1)
+        world.start_node(run.nodes["copy"])
+        run.run_for(3)
+        heal_links()
+        run.run_for(5)
+        assert "helper.1" not in errors
+        assert run.get_status("helper.1").state == "standby"
+        assert run.get_status("copy").state == "connecting"
+        run.lose_node("helper")
+        run.advance_by(3)
+
+
 def test_second_copy_of_a_standby_is_refused():
     with start_run() as run:
         begin_training(run)

@@ -79,7 +79,10 @@ class Vote(BaseMessage, frozen=True):
 
 
 class ReplicaHello(BaseMessage, frozen=True):
-    """Replica 1 to replica 0. process_id is random, and tells a reconnection from a second copy."""
+    """Replica 1 to replica 0. process_id is random, and tells a reconnection from a second copy.
+
+    If replica 0 dials the standby's address with it, the process there answers with its own.
+    """
 
     process_id: bytes = b""
 

@@ -1,6 +1,7 @@
 """Makes the connections between a server's two coordinators, and compares their chains."""
 
 import asyncio
+import contextlib
 import secrets
 from collections.abc import Awaitable, Callable
 
@@ -18,6 +19,7 @@ from duotrain.errors import HaltError
 from duotrain.monitoring.monitor import Monitor
 from duotrain.net.connection import Connection
 from duotrain.net.endpoint import Endpoint
+from duotrain.net.errors import ConnectionClosed
 from duotrain.protocol.standby_messages import ChainComparison, ReplicaHello, ReplicaState
 from duotrain.system.concurrency import Notifier, run_first
 
@@ -54,11 +56,18 @@ class ReplicaConnector:
         self._next: Connection | None = None
 
     async def accept_replica(self, connection: Connection) -> None:
-        """The connection of a restarted replica 1 may be half-open, and then times out."""
+        """Of two processes, the one at the standby's address wins, because only it gets votes.
+
+        Otherwise the connected one stays, unless its connection is half-open and times out.
+        """
+        if self._replica_index:
+            connection.send(self._hello)
+            await connection.wait_closed()
+            return
         current = self._current
-        if current is not None and current.hello != connection.hello:
+        if current is not None and not current.is_closed and current.hello != connection.hello:
             timeout = asyncio.sleep(POLL_SECONDS * MAX_SILENT_POLL_COUNT)
-            await run_first(current.wait_closed(), timeout)
+            await run_first(current.wait_closed(), timeout, self._replace_copy(current, connection))
             if not current.is_closed:
                 name = self._server.name
                 connection.refuse(f"replica 1 of {name} is already connected; stop the second copy")
@@ -67,6 +76,16 @@ class ReplicaConnector:
             previous.close()
         self._next = connection
         self._changes.notify()
+
+    async def _replace_copy(self, current: Connection, connection: Connection) -> None:
+        """Close `current` if the standby's address has the process of `connection`. Otherwise run
+        until cancelled."""
+        server = self._server
+        probe = await self._endpoint.connect(server.coordinators[1], server.name, self._hello)
+        with contextlib.closing(probe), contextlib.suppress(ConnectionClosed):
+            if (await probe.receive())[0] == connection.hello:
+                current.close()
+        await current.wait_closed()
 
     async def get_connection(self) -> Connection:
         if self._replica_index:
