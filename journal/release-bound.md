@@ -62,6 +62,7 @@ The AUC's margin is small: its standard error is about 0.01, so a longer search 
 
 The recommended job, with 6,928 fraud rows and 34 passes, had an AUC of 0.50 on the card data and 0.59 on the benchmark data, and no cosine above 0.9. It needs 3,107 rows
 on the card data, where the banks beside the largest have about 4,500. On 54 million training rows it needs 12,953.
+With the final bound, the comparison accepted the 14 banks' card files, and `duotrain reference` with seed 1 had an average precision of 0.966 on the test rows.
 
 A validation's coarse histogram has 128 bins for each label. If the positive rows spread evenly over all of them, which is the worst case, the count in a
 row's bin is a membership test with an AUC of 0.99 for 3 rows, 0.79 for 100 and 0.69 for 250.

@@ -152,7 +152,7 @@ def test_stored_private_run_compares_its_class_counts(tmp_path, monkeypatch):
         run.set_run_table(id=run_id)
         run.control.set_release_minimums(class_row_count=100)
         run.nodes[REFUSING_NAME].flags[CONSENT_FLAG] = None
-        assert "training rows of each class" in expect_halt(run, None, REFUSING_NAME)
+        assert "each bank needs a share" in expect_halt(run, None, REFUSING_NAME)
         assert list_steps(run, "step")[-1] == RUNS[name]["stop_step"]
         run.nodes[REFUSING_NAME].flags[CONSENT_FLAG] = True
         assert release_model(run, None)["model_digest"] == RUNS[name]["final_digest"]

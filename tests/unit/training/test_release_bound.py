@@ -383,8 +383,3 @@ def test_row_that_is_alone_in_its_category_does_not_meet_the_class_minimum(is_fl
     values[1, 0] = not is_flag
     summaries = [InputSummary().add_values(job, values), other_summary]
     assert not compare_summaries(job, summaries).factor
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its setup record has no counts")
-def test_stored_private_run_compares_its_class_counts():
-    assert count_comparison_words(create_job().replace_rules(RunRules.from_setup_version(6)))
