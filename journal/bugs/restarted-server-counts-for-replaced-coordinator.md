@@ -32,7 +32,7 @@ Recognizing a restore by a file's inode or change time would miss a snapshot of 
 - most banks and a coordinator of the other server restart, and the missing one was not voted out before. That includes a restart of every node, as after an early release;
 - most banks restart, and the orchestrator's active coordinator is lost between the helper's confirmation of a record and its standby's copy.
 
-Three tests expected such elections, and now expect the wait and its remedy. Four used one to reach another state, and now reach it otherwise.
+Three tests expected such elections, and now expect the wait and its remedy. Five used one to reach another state, and now reach it otherwise.
 
 **Test.** In `tests/simulation/test_stale_coordinators.py`: `test_banks_and_server_restored_to_the_moment_of_a_takeover_wait` and
 `test_replaced_orchestrator_commits_no_record_at_a_restored_helper_after_its_pause`. `tests/simulation/test_election_model.py` has two searches, and a mutant for each of 1 to 3.

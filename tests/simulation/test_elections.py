@@ -8,7 +8,7 @@ from simulation.disk_image import DiskImage
 from simulation.scenario import SERVER_NAMES
 from simulation.seams import EARLY_SUM_EVENT
 from simulation.standby_runs import start_run
-from simulation.test_stale_coordinators import wait_for_pending_record
+from simulation.test_stale_coordinators import lose_coordinator_and_restart_banks
 from simulation.test_standbys import STANDBY_NAMES, begin_training
 
 
@@ -120,9 +120,10 @@ def test_restarted_banks_elect_a_current_standby(name, point):
         run.world.on_point = lambda process, point_name: points.append(point_name)
         run.wait_until(lambda: point in points)
         end_fault = run.lose_node(name)
-        for node in run.world.silos:
-            run.restart_node(node.name)
+        restart_banks = [run.lose_node(node.name, "kill") for node in run.world.silos]
         run.run_for(0.5)
+        for restart_bank in restart_banks:
+            restart_bank()
         if (
             run.count_records("orchestrator.1") < run.count_records("helper.1")
             and name == "orchestrator"
@@ -145,10 +146,7 @@ def test_restarted_banks_vote_if_the_other_server_continues_without_its_standby(
         run.restart_node(sole_name)
         run.advance_by(3)
         world.consortium = consortium
-        wait_for_pending_record(run)  # The standby then has each record that the helper has.
-        run.lose_node(lost_name)
-        for node in world.silos:
-            run.restart_node(node.name)
+        lose_coordinator_and_restart_banks(run, lost_name)
         run.advance_by(3)
 
 

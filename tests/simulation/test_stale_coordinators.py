@@ -41,6 +41,16 @@ def wait_for_pending_record(run):
     run.wait_until(lambda: "send ChainCommit" in points)
 
 
+def lose_coordinator_and_restart_banks(run, name):
+    """No commit is under way, so its standby has every record that the other server has."""
+    resume_worker = run.lose_node("helper/worker-0", "pause")
+    run.expect_stall(0.5)
+    run.lose_node(name)
+    for node in run.world.silos:
+        run.restart_node(node.name)
+    resume_worker()
+
+
 def replace_active_pair(run):
     """The active coordinators are cut off together. Return the function that ends that."""
     heal_links = run.cut_links(SERVER_NAMES, list_other_names(run, SERVER_NAMES))
@@ -149,9 +159,7 @@ def test_restarted_banks_rely_on_a_pair_that_has_committed_since_it_lost_a_disk(
         run.replace_disk(f"{names[0]}.1", DiskImage())
         run.wait_for_standbys(f"{names[0]}.1")
         run.advance_by(3)
-        run.lose_node(names[1])
-        for node in run.world.silos:
-            run.restart_node(node.name)
+        lose_coordinator_and_restart_banks(run, names[1])
         run.advance_by(3)
 
 
