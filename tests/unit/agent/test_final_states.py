@@ -21,6 +21,7 @@ from duotrain.agent.statements import (
     Approval,
     Assignment,
     Cancellation,
+    NodeReport,
     Outcome,
     Rejection,
     Submission,
@@ -39,6 +40,12 @@ OUTCOMES = [
     for revision in (0, 1)
     for state in ("finished", "failed")
 ]
+REPORTS = [
+    NodeReport(party=name, run_id=RUN_ID, revision=revision, node=node, state=state)
+    for name, node in (("north", "coordinator"), (BETA, "replica-1"))
+    for revision in (0, 1)
+    for state in ("running", "failed")
+]
 STOPS = [
     Cancellation(party=BETA, run_id=RUN_ID),
     Rejection(party="south", run_id=RUN_ID, proposal_id=RUN_ID, reason="late"),
@@ -47,13 +54,17 @@ STOPS = [
 FETCH = [
     Amendment(party=ALPHA, run_id=RUN_ID),
     *(Approval(party=name, run_id=RUN_ID, proposal_id=FETCH_ID) for name in PARTIES),
+    *(
+        Approval(party=name, run_id=RUN_ID, proposal_id=FETCH_ID, departed_silos=(BETA,))
+        for name in ("north", "south", ALPHA)
+    ),
 ]
 APPROVALS = [Approval(party=name, run_id=RUN_ID, proposal_id=RUN_ID) for name in PARTIES]
 END = [each for each in OUTCOMES if (each.revision, each.state) == (0, "finished")]
 
 
 @settings(max_examples=300)
-@given(st.permutations([*APPROVALS, *FETCH, *OUTCOMES, *STOPS]))
+@given(st.permutations([*APPROVALS, *FETCH, *OUTCOMES, *REPORTS, *STOPS]))
 @example([*APPROVALS, *END, *FETCH, *OUTCOMES[::-1], *STOPS])
 @example([*APPROVALS, STOPS[0], *END, STOPS[1]])
 def test_final_state_never_changes_in_any_order_of_arrival(statements):
