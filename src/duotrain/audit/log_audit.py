@@ -73,7 +73,7 @@ def audit_evidence(nodes: Sequence[NodeEvidence]) -> AuditResult:
     result.findings += _check_lengths(servers, result.record_count)
     result.findings += _check_agreement(servers)
     result.findings += _check_silo_heads(compared_silos, servers)
-    result.findings += _check_server_fingerprints(servers)
+    result.findings += _check_server_fingerprints(nodes, servers)
     result.findings += _check_fingerprints(nodes)
     return result
 
@@ -212,10 +212,14 @@ def _check_silo_heads(nodes: Sequence[NodeEvidence], servers: list[_Server]) -> 
             )
 
 
-def _check_server_fingerprints(servers: list[_Server]) -> Iterator[Finding]:
-    """One server's log may be empty, because a server that copies records creates no seed."""
+def _check_server_fingerprints(
+    nodes: Sequence[NodeEvidence], servers: list[_Server]
+) -> Iterator[Finding]:
+    """A coordinator that only copies records creates no seed, so any coordinator's log counts."""
     names = [node.name for node, chain in servers if chain.entries]
-    if len(names) > 1 and not any(len(node.fingerprints) for node, _ in servers):
+    parties = {node.party or id(node) for node, _ in servers}
+    coordinators = [node for node in nodes if (node.party or id(node)) in parties]
+    if len(names) > 1 and not any(len(node.fingerprints) for node in coordinators):
         yield Finding(
             "directory",
             f"{' and '.join(names)} have records but no seed fingerprint, "

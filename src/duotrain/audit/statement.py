@@ -30,7 +30,7 @@ class Statement(msgspec.Struct, frozen=True):
     """Hashes are hexadecimal. A field is empty if the node does not know it.
 
     Attributes:
-        replica_index: The last `--replica` of a coordinator.
+        replica_index: The last `--replica` of a coordinator while its server had a standby.
         certificates: Of the keys that sign the node's evidence, in PEM format.
         version: Of the duotrain package that wrote the evidence.
         setup_hash: The run's first record, which identifies a run without a run_id.

@@ -375,10 +375,17 @@ def _run_node(options: NodeOptions, role: str, run: Callable[[Monitor], Awaitabl
         options.replica_index,
     )
 
+    is_sole_coordinator = role != "worker" and any(
+        server.name == options.identity.name and server.standby is None
+        for server in options.consortium.servers
+    )
+
     async def run_with_monitor() -> None:
         async with monitor, translate_removal(options.state_directory):
             status = monitor.get_status()
-            await run_in_daemon_thread(lambda: store_state_owner(options.state_directory, status))
+            await run_in_daemon_thread(
+                lambda: store_state_owner(options.state_directory, status, is_sole_coordinator)
+            )
             try:
                 check_steps_option(options.job, options.consortium.run, options.stop_step)
                 get_stop_step(options.job, options.stop_step)  # The status shows a refusal.

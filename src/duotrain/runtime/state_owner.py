@@ -31,11 +31,19 @@ class StateOwner(msgspec.Struct, frozen=True):
     synchronized_rewind_count: int = 0
 
 
-def store_state_owner(state_directory: Path, status: NodeStatus) -> None:
-    """status.json is not durable, and has no checksum. Call while the directory is locked."""
+def store_state_owner(
+    state_directory: Path, status: NodeStatus, is_sole_coordinator: bool = False
+) -> None:
+    """status.json is not durable, and has no checksum. Call while the directory is locked.
+
+    A coordinator that continues without a standby keeps its stored replica_index, by which the
+    audit distinguishes it from the coordinator that it has replaced.
+    """
     stored = _get_file(state_directory).read_cached_value()
-    count = stored.synchronized_rewind_count if stored else 0
-    _write_owner(state_directory, _convert_status(status, count))
+    owner = _convert_status(status, stored.synchronized_rewind_count if stored else 0)
+    if stored and is_sole_coordinator:
+        owner = msgspec.structs.replace(owner, replica_index=stored.replica_index)
+    _write_owner(state_directory, owner)
 
 
 def store_synchronized_rewind_count(state_directory: Path, rewind_count: int) -> None:

@@ -128,3 +128,15 @@ def test_each_change_of_the_standby_marker_is_durable(tmp_path, monkeypatch):
     for is_standby in False, True, True, False:
         standby_marker.set_standby_marker(tmp_path, is_standby)
     assert synced_states == [True, False]
+
+
+@run_with_pair
+async def test_seeds_of_a_server_count_at_either_coordinator(pair):
+    """A coordinator that becomes active after the last record creates no seed."""
+    replaced_directory = await replace_orchestrator(pair)
+    paths = [directory / FINGERPRINT_FILE_NAME for directory in pair.directories]
+    shutil.copy(paths[0], replaced_directory)
+    for path in paths:
+        path.write_bytes(b"")
+    assert list_failed_checks(replaced_directory, *pair.directories) == set()
+    assert list_failed_checks(*pair.directories) == {"directory"}
