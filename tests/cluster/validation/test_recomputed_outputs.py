@@ -3,6 +3,7 @@
 import contextlib
 import io
 import json
+import re
 import signal
 
 import numpy as np
@@ -13,6 +14,7 @@ from safetensors import safe_open
 from cluster.faults.test_standby_takeover import wait_for_active_name
 from duotrain.cli.main import run_command
 from duotrain.launcher.local import RunStoppedError
+from support.agent_harness import create_agent_consortium
 from support.cluster_harness import create_table, create_workspace, write_silos
 from support.fault_injection import runner
 from support.ranking_oracle import check_ranking_bounds, compute_ranking_metrics
@@ -25,14 +27,17 @@ ROWS = {"bank-000": slice(0, 250), "bank-001": slice(250, 400)}
 LABELS = TABLE["is_fraud"].to_numpy()
 
 
-def create_validated_workspace(directory, step_count):
+def create_job(step_count):
     """The high rate makes the loss rise and fall, so an earlier step is the best."""
-    job = {
+    return {
         "model": {"silo": [{"type": "linear", "out_features": 1}], "server": []},
         "training": {"steps": step_count, "batch_size": 4, "optimizer": {"type": "sgd", "lr": 2.0}},
         "validation": {"interval": 2, "release_best": "loss", "incumbent_score": "f1"},
     }
-    workspace = create_workspace(directory, (200, 100), job)
+
+
+def create_validated_workspace(directory, step_count):
+    workspace = create_workspace(directory, (200, 100), create_job(step_count))
     write_silos(workspace.data_directory / "validation", TABLE, (250, 150))
     return workspace
 
@@ -51,6 +56,35 @@ def compute_loss(logits, labels):
     return np.mean(np.logaddexp(0, logits[:, 0]) - labels * logits[:, 0])
 
 
+def check_counts(metrics, labels):
+    assert (metrics["row_count"], metrics["positive_count"]) == (len(labels), labels.sum())
+
+
+def check_validation(metrics, logits):
+    check_counts(metrics, LABELS)
+    assert metrics["loss"] == pytest.approx(compute_loss(logits, LABELS), abs=1e-3)
+    check_ranking_bounds(metrics, logits, LABELS)
+
+
+def read_rows(html):
+    """Return the texts of each table row's cells."""
+    return [
+        [re.sub("<.*?>", "", cell) for cell in re.findall(r"(?s)<td.*?>(.*?)</td>", row)]
+        for row in re.findall(r"(?s)<tr>(.*?)</tr>", html)
+    ]
+
+
+def check_metric_table(html, validation, own):
+    rows = {row[0]: row[1:] for row in read_rows(html) if row}
+    assert rows.keys() == {x for x in validation if not x.endswith(("_lower", "_upper"))}
+    for name, (common_text, own_text) in rows.items():
+        value, *bounds = map(float, re.findall(r"[\d.]+", common_text))
+        assert (value, float(own_text)) == (round(validation[name], 4), round(own[name], 4))
+        if bounds:
+            assert 0 <= validation[f"{name}_lower"] - bounds[0] <= 1e-4
+            assert 0 <= bounds[1] - validation[f"{name}_upper"] <= 1e-4
+
+
 def read_output(*arguments):
     with contextlib.redirect_stdout(io.StringIO()) as output:
         assert run_command(list(map(str, arguments))) == 0, output.getvalue()
@@ -67,23 +101,28 @@ def check_outputs(run_directory, step, *other_names):
         digest, best_step = metadata["model_digest"], metadata["best_step"]
         result = json.loads((directory / "result.json").read_text())
         assert (result["steps"], result["best_step"]) == (step, best_step)
-        assert result["validation"]["loss"] == pytest.approx(compute_loss(logits, LABELS), abs=1e-3)
-        check_ranking_bounds(result["validation"], logits, LABELS)
+        check_validation(result["validation"], logits)
 
         file = json.loads((directory / "bank-metrics.json").read_text())
         assert file["model_digest"] == result["model_digest"] == digest
         bank = file["banks"][name]
         assert bank["model"]["loss"] == pytest.approx(compute_loss(logits[rows], LABELS[rows]))
+        assert bank["model_on_incumbent_rows"] == bank["model"]  # No incumbent score is null.
         options = [item for path in directories for item in ("--with", path)]
+        options += ["--model", directory / "model.safetensors"]
         read_output("report", directory, "--output", page_path, *options)
         page = page_path.read_text()
+        answers = [row[1] for row in read_rows(page) if row and row[0].endswith("?")]
+        assert answers == ["Not shown", "Yes", "Yes", "Yes"]
+        assert f"Both logs have the same {step:,} steps" in page
+        assert digest in page
         for key, scores in ("model", logits), ("incumbent", TABLE["f1"].to_numpy()[:, None]):
+            check_counts(bank[key], LABELS[rows])
             for metric, expected in compute_ranking_metrics(scores[rows], LABELS[rows]).items():
                 assert bank[key][metric] == pytest.approx(expected)
                 assert f"{bank[key][metric]:.4f}" in page.partition("<h2>Released model")[2]
         table = page.partition(f"Metric at step {best_step:,}<")[2].partition("</table>")[0]
-        for metrics in result["validation"], bank["model"]:
-            assert f"{metrics['loss']:.4f}" in table
+        check_metric_table(table, result["validation"], bank["model"])
 
         read_output("export", directory, "--output", onnx_path)
         properties = {item.key: item.value for item in onnx.load(onnx_path).metadata_props}
@@ -91,6 +130,7 @@ def check_outputs(run_directory, step, *other_names):
         assert properties.items() >= expected.items()
     audit = json.loads(read_output("audit", *directories, "--model", onnx_path, "--json"))
     assert (audit["matches_model_file"], audit["is_verified"]) == (True, False)
+    assert (audit["committed_step"], audit["findings"], audit["missing_parties"]) == (step, [], [])
     assert [audit["model"][key] for key in ("step", "best_step", "digest")] == [
         step,
         best_step,
@@ -133,3 +173,21 @@ def test_takeover(tmp_path):
     step = int(str(raised.value).split()[3].rstrip(";")) + 5
     workspace.run_cluster(stop_step=step)
     check_outputs(workspace.run_directory, step, "orchestrator.1", "helper.1")
+
+
+def test_runs_command_of_an_agent(tmp_path):
+    with create_agent_consortium(tmp_path) as agents:
+        write_silos(tmp_path / "validation", TABLE, (250, 150))
+        for name in ROWS:
+            paths = {"data": f"all/{name}.parquet", "validation": f"validation/{name}.parquet"}
+            agents.write_policy(name, datasets={"january": paths})
+        agents.start_agents()
+        (run_id,) = agents.submit_job(create_job(20))
+        for name in ROWS:
+            agents.wait_for_run(name, run_id, "finished")
+            options = "--state-dir", agents.get_state_directory(name), "--json"
+            run = json.loads(read_output("runs", *options))
+            metadata, logits = compute_logits(f"{run['state_dir']}/model.safetensors")
+            assert metadata["best_step"] < run["committed_step"] == 20
+            assert run["model_digest"] == metadata["model_digest"]
+            check_validation(run["validation"], logits)
