@@ -8,9 +8,11 @@ import pytest
 from duotrain.coordinator.process import Coordinator
 from duotrain.coordinator.shutdown import Shutdown
 from duotrain.coordinator.silo_admission import SiloAdmission
+from duotrain.coordinator.worker_pool import WorkerPool
 from duotrain.protocol.messages import Finish
+from duotrain.runtime.mailbox import Mailboxes
 from duotrain.system.concurrency import Notifier
-from support.node_harness import create_options
+from support.node_harness import RecordingConnection, create_options
 
 
 @pytest.mark.parametrize("server_index", [0, 1])
@@ -55,3 +57,19 @@ def test_orchestrator_waits_after_a_halt_for_each_replica_of_a_bank(tmp_path, la
         assert is_complete()
 
     asyncio.run(announce_halt())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only connected workers get a halt")
+def test_worker_that_connects_during_a_halt_gets_its_reason():
+    coordinator, message = mock.Mock(), Finish("halt")
+    coordinator._node.server_index = 0
+
+    async def announce_halt():
+        workers = coordinator._node.workers = WorkerPool("north", 1, Mailboxes(), Notifier())
+        connection = RecordingConnection("north")
+        connection.wait_closed = mock.AsyncMock()
+        coordinator._admission.wait_for_late_silos = lambda: workers.serve_worker(connection, 0)
+        await Coordinator._announce_halt(coordinator, message)
+        return [sent for sent, _ in connection.sent]
+
+    assert message in asyncio.run(announce_halt())
