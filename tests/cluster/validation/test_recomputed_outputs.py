@@ -184,7 +184,7 @@ def test_runs_command_of_an_agent(tmp_path):
         agents.start_agents()
         (run_id,) = agents.submit_job(create_job(20))
         for name in ROWS:
-            agents.wait_for_run(name, run_id, "finished")
+            agents.wait_for_run(name, run_id, "finished", lambda run: run.committed_step == 20)
             options = "--state-dir", agents.get_state_directory(name), "--json"
             run = json.loads(read_output("runs", *options))
             metadata, logits = compute_logits(f"{run['state_dir']}/model.safetensors")
