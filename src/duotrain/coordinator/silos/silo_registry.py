@@ -136,8 +136,7 @@ class SiloRegistry:
             connection.close()
             self.links[link.silo_index].remove(link)
             self._warm_start_tags.remove_link(link)
-            if not self.links[link.silo_index]:
-                self.roster.remove_hello(link.silo_index)
+            self.roster.remove_link(link, self.links[link.silo_index])
             self.on_disconnection(link)
             self._changes.notify()
 

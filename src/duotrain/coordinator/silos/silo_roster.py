@@ -1,5 +1,7 @@
 """The silos that a session has heard from, and those that it still requires."""
 
+import msgspec
+
 from duotrain.commit.ledger import Ledger
 from duotrain.commit.record import RosterEntry, bind_table_digest, is_in_roster
 from duotrain.coordinator.silos.record_stream import SiloLink
@@ -90,7 +92,17 @@ class SiloRoster:
         self.optional_indexes.discard(silo_index)
         self.has_required_hellos |= len(self.hellos) + len(self.optional_indexes) == len(self.names)
 
-    def remove_hello(self, silo_index: int) -> None:
-        """Call when the silo's last replica disconnects. Once all were seen, its hello stays."""
-        if not self.has_required_hellos:
-            del self.hellos[silo_index]
+    def remove_link(self, link: SiloLink, remaining_links: list[SiloLink]) -> None:
+        """Once all silos were seen, a hello stays. Its consent follows the silo's other replicas.
+
+        A remaining link with the same replica_index may be that of a process that has exited.
+        """
+        index, replica_index = link.silo_index, link.hello.replica_index
+        hellos = [x.hello for x in remaining_links if x.hello.replica_index != replica_index]
+        if hellos:
+            has_consent = all(hello.allows_gradient_sharing for hello in hellos)
+            self.hellos[index] = msgspec.structs.replace(
+                self.hellos[index], allows_gradient_sharing=has_consent
+            )
+        elif not (remaining_links or self.has_required_hellos):
+            del self.hellos[index]
