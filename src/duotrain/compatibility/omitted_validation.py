@@ -6,6 +6,8 @@ Both coordinators derive that from their chain and their configuration, so they 
 from typing import Any
 
 from duotrain.commit.ledger import Ledger
+from duotrain.commit.record import get_setup_version
+from duotrain.config.run_rules import RunRules
 from duotrain.protocol.messages import RunEnded
 from duotrain.runtime.options import NodeOptions
 from duotrain.runtime.run_end import RunEndFile
@@ -35,5 +37,12 @@ def _may_lack_validation(run_end: RunEnded, options: NodeOptions, ledger: Ledger
         return False
     if validation := ledger.get_latest("validation"):
         return validation.step < run_end.step
-    is_requested = options.consortium.run.release_step == run_end.step
+    is_requested = options.consortium.run.release_step == run_end.step and _is_earlier_run(ledger)
     return is_requested or options.job.data.validation_fraction > 0
+
+
+def _is_earlier_run(ledger: Ledger) -> bool:
+    """The file does not show this, because later releases omit a false `may_reopen` too."""
+    if (setup := ledger.get_latest("setup")) is None:
+        return False
+    return not RunRules.from_setup_version(get_setup_version(setup)).marks_omitted_validation

@@ -163,6 +163,11 @@ class RunRules(msgspec.Struct, frozen=True):
         return self.setup_version >= 6
 
     @property
+    def marks_omitted_validation(self) -> bool:
+        """Whether every release that can end the run stores `may_reopen` after an absent bank."""
+        return self.setup_version >= 6
+
+    @property
     def compares_cell_forms(self) -> bool:
         """Whether the setup refuses a column that mixes dates or durations with numbers."""
         return self.setup_version >= 6

@@ -124,3 +124,22 @@ def test_export_after_the_added_validation_does_not_wait_for_a_finished_silo(tmp
         start_until_step(run, None, "bank-000")
         run.wait_until(lambda: run.nodes[REFUSING_NAME].finished_at, "the exit of the late silo")
         assert read_result(run.get_state_directory(REFUSING_NAME)) == run.workspace.run_reference()
+
+
+def test_release_step_of_a_job_without_validation_rows_stays_ended(tmp_path):
+    """Its stored end has no `may_reopen`, like one of 0.2.0."""
+    with runner.create_run(
+        create_workspace(tmp_path, (200, 100), {"training": {"steps": 3}})
+    ) as run:
+        run.set_run_table(release_step=3)
+        release_model(run, None)
+        paths = [run.get_state_directory(name) / RUN_END_FILE_NAME for name in SERVER_NAMES]
+        contents = [path.read_bytes() for path in paths]
+        for name, path, content in zip(SERVER_NAMES, paths, contents, strict=True):
+            node = run.nodes[name]
+            node.flags["linger"] = 1
+            run.start_nodes(name)
+            run.wait_until(
+                lambda node=node, path=path: node.finished_at or not path.exists(), "exit"
+            )
+            assert path.read_bytes() == content
