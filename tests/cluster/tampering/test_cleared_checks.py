@@ -13,8 +13,9 @@ from duotrain.runtime.failed_checks import (
     FailedCheckFile,
     clear_failed_check,
 )
-from support.cluster_harness import create_workspace
-from support.fault_injection.runner import start_run
+from support.cluster_harness import create_table, create_workspace
+from support.fault_injection.runner import create_run, start_run
+from support.release_harness import expect_halt
 
 pytestmark = pytest.mark.cluster
 
@@ -118,3 +119,30 @@ def test_emptied_reporter_fetches_the_model_that_was_released_after_a_clearing(t
         assert run.finish() == result
         for name in *SERVER_NAMES, bank_name:
             assert not (run.get_state_directory(name) / FAILED_CHECK_FILE_NAME).exists()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a clearing names only the index")
+def test_earlier_clearing_does_not_count_for_a_repeated_failure(tmp_path):
+    """Each bank's replica with the first clearing is down during the second failure."""
+    table = create_table(200)
+    table = table.drop_columns("f0").append_column("f0", [1000 * table["f0"].to_numpy()])
+    workspace = create_workspace(tmp_path, (100, 100), {"data": {"standardize": False}}, table)
+    with create_run(workspace) as run:
+        expect_halt(run, None, "orchestrator")
+        for name in *SERVER_NAMES, *run.silo_names:
+            clear_failed_check(run.get_state_directory(name))
+        for name in run.silo_names:
+            shutil.copytree(run.get_state_directory(name), run.get_state_directory(f"{name}.1"))
+        expect_halt(run, None, "orchestrator")
+        for name in SERVER_NAMES:
+            clear_failed_check(run.get_state_directory(name))
+        for name in run.silo_names:
+            run.nodes[name].flags |= {
+                "replica": 1,
+                "state-dir": run.get_state_directory(f"{name}.1"),
+            }
+        expect_halt(run, None, "orchestrator")
+        events = [
+            x for name in run.silo_names for x in run.read_events(f"{name}.1", "failed_check")
+        ]
+        assert any("has not cleared a range check" in event["reason"] for event in events)
