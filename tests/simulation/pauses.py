@@ -164,9 +164,9 @@ class World:
         context.final_plan = SimpleNamespace(find_counts=lambda *arguments: None)
         self.policy = StragglerPolicy(context, self.is_server_down)
 
-    def add_partition(self, partition):
-        """Replica 0 of the party answers the orchestrator, but cannot reach its workers."""
-        self._links[NAMES.index(partition.party)][0].partitions.append(partition)
+    def add_partition(self, partition, replica_index=0):
+        """That replica of the party answers the orchestrator, but cannot reach its workers."""
+        self._links[NAMES.index(partition.party)][replica_index].partitions.append(partition)
 
     def is_server_down(self):
         silent_seconds = self.loop.time() - self.silent_server.start_time

@@ -298,7 +298,6 @@ def test_bank_is_late_after_the_default_minimum_timeout(remedy, pause_seconds, i
         assert [f"late: {BANK}" in line for line in run.list_aborts()] == [True] * is_late
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a stall takes 2.5 s to detect")
 def test_failover_from_a_silent_link_takes_under_2_seconds():
     """The detection time depends on the time of the cut within a step, which takes 50 ms."""
     for offset_milliseconds in range(0, 120, 10):

@@ -230,14 +230,34 @@ def simulate_partition(remedy, network, partitions, silent_server=None):
 def test_banks_of_one_partition_cause_one_early_retry(remedy, network, offset_seconds):
     partitions = [Pause(NAMES[1], 3, 10), Pause(NAMES[2], 3 + offset_seconds, 10)]
     outcome = simulate_partition(remedy, network, partitions)
-    assert outcome.abort_reasons == [f"late: {NAMES[1]}, {NAMES[2]}"]
-    assert outcome.longest_gap_seconds < 3.5 + offset_seconds
+    if remedy == "replica" and offset_seconds == 0.9:  # The first retry precedes the second stall.
+        assert outcome.abort_reasons == [f"late: {NAMES[1]}", f"late: {NAMES[2]}"]
+    else:
+        assert outcome.abort_reasons == [f"late: {NAMES[1]}, {NAMES[2]}"]
+    assert outcome.longest_gap_seconds < (2 if remedy == "replica" else 3.5) + offset_seconds
 
 
 @each_network
-@each_remedy
-def test_short_partition_causes_no_abort(remedy, network):
-    assert simulate_partition(remedy, network, [Pause(NAMES[1], 3, 2)]).abort_reasons == []
+@pytest.mark.parametrize(("remedy", "seconds"), [("replica", 1.2), ("defer", 2)])
+def test_short_partition_causes_no_abort(remedy, seconds, network):
+    assert simulate_partition(remedy, network, [Pause(NAMES[1], 3, seconds)]).abort_reasons == []
+
+
+@each_network
+def test_replica_takes_over_before_a_partition_of_2_seconds_ends(network):
+    outcome = simulate_partition("replica", network, [Pause(NAMES[1], 3, 2)])
+    assert outcome.abort_reasons == [f"late: {NAMES[1]}"]
+    assert outcome.longest_gap_seconds < 2
+
+
+@each_network
+def test_short_partition_causes_no_abort_if_the_spare_has_stalled_too(network):
+    """Two replicas on one overloaded uplink must not take turns."""
+    world = World("replica", *network[:2], round(20 / network[0]), [])
+    for start_time in 3, 10:
+        world.add_partition(Pause(NAMES[1], start_time, 2))
+    world.add_partition(Pause(NAMES[1], 3, 2), replica_index=1)
+    assert world.run().abort_reasons == []
 
 
 @each_network

@@ -6,6 +6,7 @@ timeout. A silo that computes, or that waits for a slow server, still answers an
 Nor is one that answers but lacks its connections to the workers, while a server process is down
 and until it can have reconnected. A replica whose connection to another server process is stalled
 has a longer timeout, which is the heartbeat timeout if a server process was down during the stall.
+Once another replica of its silo shows that it could serve, that timeout is short.
 At a session's start, a silo without any ready replica gets START_TIMEOUT_SECONDS.
 journal/slow-banks.md compares this with a deadline on the step.
 """
@@ -36,6 +37,10 @@ LATENCY_MARGIN = 1.5
 LATENCY_DECAY_PER_STEP = 0.99
 STALL_TIMEOUT_STEP_COUNT = 3
 """On a slow uplink, a silo's Ping queues behind the uploads of several steps."""
+SPARE_STALL_TIMEOUT_SECONDS = 0.4
+"""Replaces the stall timeout once another replica has answered during the stall."""
+STALL_HISTORY_SECONDS = 10.0
+"""A replica that has stalled within this time may share the slow uplink, and does not count."""
 MAX_LAG_RECORD_COUNT = 1
 SERVER_RETURN_GRACE_SECONDS = 1.2
 """Covers a reconnection, also if TCP has to repeat a part of its handshake."""
@@ -73,6 +78,9 @@ class LatenessDetector:
         self._peak_latencies: dict[tuple[SiloLink, bool], float] = {}
         """By link and `is_tail`: answers are slower while all silos of a host compute or answer."""
         self._newest_applied_index, self._newest_applied_seconds = -1, 0.0
+        self._stall_clocks: dict[SiloLink, float] = {}
+        self._spare_clocks: dict[int, float] = {}
+        """By silo index, the start of the newest probe that a replica without stalls has ended."""
         self._start_end_seconds = math.inf
         self._starting_links: set[SiloLink] = set()
         self._ready_silo_indexes: set[int] = set()
@@ -109,6 +117,7 @@ class LatenessDetector:
 
     def remove_link(self, link: SiloLink) -> None:
         self._probes.pop(link, None)
+        self._stall_clocks.pop(link, None)
         for is_tail in False, True:
             self._peak_latencies.pop((link, is_tail), None)
         self._starting_links.discard(link)
@@ -161,6 +170,9 @@ class LatenessDetector:
         is_quick = seconds < self._get_timeout(link) + 2 * self.step_seconds
         if is_quick and not (probe.is_joining or probe.is_stalled or probe.min_timeout_seconds):
             self.record_latency(link, seconds, probe.is_tail)
+        stall_age_seconds = self.clock_seconds - self._stall_clocks.get(link, -math.inf)
+        if stall_age_seconds > STALL_HISTORY_SECONDS and link not in self._starting_links:
+            self._spare_clocks[link.silo_index] = probe.start_time
         del self._probes[link]
         return seconds if was_late else None
 
@@ -190,6 +202,8 @@ class LatenessDetector:
         if probe.has_overlapped_outage and not has_expired:
             probe.start_time, probe.is_joining = self.clock_seconds, False
         probe.is_stalled |= not self.is_late(link)
+        if not probe.has_overlapped_outage:
+            self._stall_clocks[link] = self.clock_seconds
 
     def _get_stall_timeout(self) -> float:
         return max(liveness.MIN_STALL_TIMEOUT_SECONDS, STALL_TIMEOUT_STEP_COUNT * self.step_seconds)
@@ -197,8 +211,10 @@ class LatenessDetector:
     def _get_timeout(self, link: SiloLink) -> float:
         probe = self._probes[link]
         step_fraction = TAIL_TIMEOUT_STEP_FRACTION if probe.is_tail else TIMEOUT_STEP_FRACTION
+        has_spare = self._spare_clocks.get(link.silo_index, -math.inf) > probe.start_time
+        stall_seconds = SPARE_STALL_TIMEOUT_SECONDS if has_spare else self._get_stall_timeout()
         return max(
-            self._get_stall_timeout() if self.is_stalled(link) else 0.0,
+            stall_seconds if probe.is_stalled else 0.0,
             MIN_TAIL_TIMEOUT_SECONDS if probe.is_tail else MIN_TIMEOUT_SECONDS,
             probe.min_timeout_seconds,
             step_fraction * self.step_seconds,
