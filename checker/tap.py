@@ -16,6 +16,8 @@ SETTINGS_VARIABLE = "CHECKER_TAP"
 FINGERPRINT_BYTES = 8
 FINGERPRINT_WORD_COUNT = 4
 FINGERPRINT_BATCH_SIZE = 64
+# Far more than the open attempts have. Without a limit, the tap would grow the silo in every step.
+MAX_TERM_SEED_COUNT = 4096
 
 
 def create_tap_environment(node, record_directory):
@@ -31,7 +33,7 @@ class MaterialTap:
     def __init__(self, record_directory, host, node_name):
         self.writer = RecordWriter(Path(record_directory), host)
         self.node_name = node_name
-        self.fingerprints, self.term_seeds = [], set()
+        self.fingerprints, self.term_seeds = [], {}
 
     def record_message(self, peer_name, message, arrays):
         """A seed is for one server and attempt. A masked payload may go to each server once."""
@@ -40,7 +42,9 @@ class MaterialTap:
             if key not in self.term_seeds:
                 self.add_fingerprint(seed)
             if type(message).__name__ == "TermSeed":  # Each collector of the server gets it.
-                self.term_seeds.add(key)
+                self.term_seeds[key] = None
+                if len(self.term_seeds) > MAX_TERM_SEED_COUNT:
+                    del self.term_seeds[next(iter(self.term_seeds))]
         words = next((array for array in arrays if array.size), None)
         if words is not None and words.size >= FINGERPRINT_WORD_COUNT:
             self.add_fingerprint(peer_name.encode() + words.flat[:FINGERPRINT_WORD_COUNT].tobytes())

@@ -13,6 +13,7 @@ import typer
 
 from duotrain.cli.standard_streams import discard_unwritable_errors, open_missing_streams
 from duotrain.errors import DuotrainError
+from duotrain.ring.allocator import limit_heap_growth
 from duotrain.storage.state_directory import translate_path_errors
 from duotrain.system.exit_status import (
     ERROR_PREFIX,
@@ -79,6 +80,8 @@ def main() -> NoReturn:
     open_missing_streams()
     if isinstance(sys.stdout, io.TextIOWrapper):  # The locale may lack a character of a name.
         sys.stdout.reconfigure(errors="backslashreplace")
+    if sys.argv[1:2] in (["orchestrator"], ["helper"]):
+        limit_heap_growth()
     if sys.argv[1:] and _is_node(sys.argv[1]) and not {"-h", "--help"} & set(sys.argv):
         install_queued_streams()
     elif sys.argv[1:2] in (["local"], ["demo"]):  # Their standard output is a result, not a log.

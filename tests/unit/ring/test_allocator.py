@@ -52,19 +52,58 @@ def test_heap_requests_huge_pages():
 
 
 FREEING_PROGRAM = """
+import threading
 import numpy as np
 import psutil
-from duotrain.ring.allocator import tune_allocator
+from duotrain.ring import allocator
 
-tune_allocator()
+def allocate_burst():
+    arrays = [np.ones(1 << 16) for _ in range({array_count})]
+
+allocator.limit_heap_growth()
+allocator.tune_allocator()
+trimmer = allocator.HeapTrimmer()
+trimmer.check_growth()
 start_bytes = psutil.Process().memory_info().rss
-arrays = [np.ones(1 << 16) for _ in range(200)]
-del arrays
+allocate_burst()
+thread = threading.Thread(target=allocate_burst)
+thread.start()
+thread.join()
+trimmer.check_growth()
 print(psutil.Process().memory_info().rss - start_bytes)
 """
 
 
+def measure_growth(array_count):
+    """Two threads each allocate and free `array_count` arrays of 0.5 MiB."""
+    program = FREEING_PROGRAM.format(array_count=array_count)
+    return int(subprocess.check_output([sys.executable, "-c", program]))
+
+
 @pytest.mark.skipif(platform.libc_ver()[0] != "glibc", reason="the settings are glibc's")
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="up to 256 MiB stay resident")
 def test_memory_of_a_burst_of_allocations_is_returned():
-    assert int(subprocess.check_output([sys.executable, "-c", FREEING_PROGRAM])) < 2**25
+    assert measure_growth(200) < 2**25
+
+
+@pytest.mark.skipif(platform.libc_ver()[0] != "glibc", reason="the settings are glibc's")
+def test_memory_of_a_small_burst_stays_for_reuse():
+    assert measure_growth(20) > 2**22
+
+
+COMMAND_PROGRAM = """
+import atexit, sys, threading
+from duotrain.cli.main import main
+
+atexit.register(lambda: print("trim" in [thread.name for thread in threading.enumerate()]))
+sys.argv[1:] += ["--help"]
+main()
+"""
+
+
+@pytest.mark.skipif(platform.libc_ver()[0] != "glibc", reason="the settings are glibc's")
+@pytest.mark.parametrize(
+    ("command", "is_limited"), [("orchestrator", True), ("helper", True), ("worker", False)]
+)
+def test_only_coordinators_limit_their_heap(command, is_limited):
+    output = subprocess.check_output([sys.executable, "-c", COMMAND_PROGRAM, command], text=True)
+    assert output.split()[-1] == str(is_limited)
