@@ -5,8 +5,9 @@ whole days and decimal commas, and marks any other text that is not canonical.
 """
 
 import re
-from collections.abc import Collection
-from typing import Any
+from collections.abc import Collection, Mapping
+from functools import partial
+from typing import Any, NamedTuple
 
 from onnx import TensorProto, helper
 
@@ -36,6 +37,7 @@ from duotrain.config.category_text import (
 from duotrain.config.job import CategoricalSpec
 from duotrain.data.readers.cells import NULL_TEXTS
 from duotrain.inference.onnx.builder import GraphBuilder
+from duotrain.inference.onnx.chunks import add_chunked_map, add_unique
 from duotrain.inference.onnx.text import (
     add_bucket_indexes,
     add_index_lookup,
@@ -46,28 +48,70 @@ from duotrain.inference.onnx.text import (
 
 _INT64_PATTERN = r"[+-]?0*[0-9]{1,18}(?:\.0+)?"
 _DAYS_PATTERN = "-?[0-9]{1,9} days"
+_CHANGED_TIME_TEXT = re.compile(f"{SHORT_TIME_TEXT.pattern}|{_DAYS_PATTERN}")
+
+
+class _TextRules(NamedTuple):
+    """All that a column's normalized texts depend on. Equal rules share one subgraph."""
+
+    is_hashed: bool
+    kept_texts: tuple[str, ...]
+    """The listed values that the normalization of times would change."""
 
 
 def add_legacy_indexes(
-    builder: GraphBuilder, spec: CategoricalSpec, raw_texts: str
-) -> tuple[str, str]:
-    """Return the int64 index of each of `raw_texts`, and whether the text is invalid."""
-    encoder = LegacyEncoder(spec, builder.model.job.get_rules())
+    builder: GraphBuilder, columns: Mapping[str, str]
+) -> dict[str, tuple[str, str]]:
+    """Map each column to the int64 index of each of its raw texts, and whether that is invalid."""
+    job, results = builder.model.job, {}
+    groups: dict[_TextRules, dict[str, LegacyEncoder]] = {}
+    for name in columns:
+        encoder = LegacyEncoder(job.data.categorical[name], job.get_rules())
+        kept_texts = tuple(sorted(filter(_CHANGED_TIME_TEXT.fullmatch, encoder.listed_indexes)))
+        groups.setdefault(_TextRules(not encoder.has_listed_values, kept_texts), {})[name] = encoder
+    for rules, encoders in groups.items():
+        vectors, positions = zip(*(add_unique(builder, columns[n]) for n in encoders), strict=True)
+        types = TensorProto.STRING, TensorProto.BOOL
+        parts = add_chunked_map(builder, vectors, types, partial(_add_texts, rules))
+        for name, rows, part in zip(encoders, positions, parts, strict=True):
+            spec = job.data.categorical[name]
+            indexes, is_invalid = _add_encoding(builder, spec, encoders[name], *part)
+            results[name] = (
+                builder.add_node("Gather", indexes, rows),
+                builder.add_node("Gather", is_invalid, rows),
+            )
+    return results
+
+
+def _add_texts(rules: _TextRules, builder: GraphBuilder, raw_texts: str) -> tuple[str, str]:
+    """Return the normalized texts, and which ones are not canonical."""
+    run_rules = builder.model.job.get_rules()
     texts = _add_code_normalization(builder, raw_texts)
-    if encoder.rules.normalizes_cell_forms:
-        texts = _add_time_normalization(builder, texts, encoder.listed_indexes)
-    if spec.values is None:
-        if encoder.rules.normalizes_cell_forms:
+    if run_rules.normalizes_cell_forms:
+        texts = _add_time_normalization(builder, texts, rules.kept_texts)
+    if rules.is_hashed:
+        if run_rules.normalizes_cell_forms:
             texts = _add_comma_normalization(builder, texts)
         texts = add_replacement(builder, texts, create_word_pattern(NULL_TEXTS), "")
-        is_invalid = _add_form_check(builder, texts, encoder.rules.uses_canonical_text)
-        return add_bucket_indexes(builder, texts, spec.category_count), is_invalid
+    requires_nfc = run_rules.uses_canonical_text or not rules.is_hashed
+    return texts, _add_form_check(builder, texts, requires_nfc)
+
+
+def _add_encoding(
+    builder: GraphBuilder,
+    spec: CategoricalSpec,
+    encoder: LegacyEncoder,
+    texts: str,
+    is_noncanonical: str,
+) -> tuple[str, str]:
+    if spec.values is None:
+        return add_bucket_indexes(builder, texts, spec.category_count), is_noncanonical
     indexes = add_index_lookup(builder, texts, encoder.listed_indexes, len(spec.values))
     is_unlisted = builder.add_node("Equal", indexes, builder.add_constant(len(spec.values)))
     texts = add_selection(builder, is_unlisted, texts)
     return indexes, builder.add_any(
         _add_resemblance_matches(builder, texts, encoder.listed_by_folded_text),
-        _add_form_check(builder, texts, requires_nfc=True),
+        builder.add_node("And", is_unlisted, is_noncanonical),
     )
 
 
@@ -111,10 +155,8 @@ def _add_code_normalization(builder: GraphBuilder, texts: str) -> str:
     return texts
 
 
-def _add_time_normalization(
-    builder: GraphBuilder, texts: str, listed_texts: Collection[str]
-) -> str:
-    """Apply `normalize_cell` to texts like "9:30" and "30 days", unless they are listed."""
+def _add_time_normalization(builder: GraphBuilder, texts: str, kept_texts: Collection[str]) -> str:
+    """Apply `normalize_cell` to texts like "9:30" and "30 days", except `kept_texts`."""
     add_node, add_constant = builder.add_node, builder.add_constant
     is_time = add_match(builder, texts, SHORT_TIME_TEXT.pattern)
     prefixes, suffixes = (
@@ -131,9 +173,7 @@ def _add_time_normalization(
         "Where", is_duration, add_node("Cast", seconds, to=TensorProto.STRING), texts
     )
     results = add_node("Where", is_time, times, results)
-    # These texts have no character that a pattern must escape.
-    changed_pattern = f"{SHORT_TIME_TEXT.pattern}|{_DAYS_PATTERN}"
-    if kept_texts := [text for text in listed_texts if re.fullmatch(changed_pattern, text)]:
+    if kept_texts:  # These texts have no character that a pattern must escape.
         return add_node("Where", add_match(builder, texts, "|".join(kept_texts)), texts, results)
     return results
 

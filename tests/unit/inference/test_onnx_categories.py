@@ -9,6 +9,7 @@ import numpy as np
 import pytest
 from onnx.reference import ReferenceEvaluator
 
+from duotrain.compatibility.categories import LegacyEncoder
 from duotrain.config.category_values import CategoryError
 from duotrain.config.run_rules import RunRules
 from duotrain.data.categories import CategoryEncoder
@@ -231,9 +232,19 @@ def test_further_column_does_not_repeat_the_tables():
     assert measure_column_bytes() < 5000
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each column has its own patterns")
 def test_further_column_of_an_earlier_release_does_not_repeat_the_patterns():
     assert measure_column_bytes(RunRules.from_setup_version(2)) < 5000
+
+
+@pytest.mark.parametrize("rules", [RunRules(1, 1), RunRules(2, 2), RunRules(5, 3)])
+def test_columns_of_an_earlier_release_that_share_a_subgraph_keep_their_own_indexes(rules):
+    model = create_wide_model([HASHED, LISTED, 'values = ["x", "09:30:00"]'], rules)
+    encoders = [LegacyEncoder(spec, rules) for spec in model.job.data.categorical.values()]
+    listed_texts = " pos", "x", "9:30", "007"
+    rows = [(f"Shop {i}", listed_texts[i % 4], listed_texts[i % 3]) for i in range(1500)]
+    (logits,) = create_session(model).run(["logits"], {"categorical": np.array(rows, object)})
+    indexes = np.transpose(list(map(LegacyEncoder.encode_cells, encoders, zip(*rows, strict=True))))
+    np.testing.assert_array_equal(logits, indexes @ model.tensors["silo.0.weight"].T)
 
 
 LONG_TEXT_PROGRAM = """

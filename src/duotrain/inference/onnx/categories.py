@@ -5,7 +5,7 @@ from collections.abc import Collection, Mapping
 from functools import partial
 from typing import NamedTuple
 
-from onnx import TensorProto, helper
+from onnx import TensorProto
 
 from duotrain.config.category_folding import fold_text
 from duotrain.config.category_values import DIGIT_BY_BOOLEAN_CATEGORY, VALUE_TEXT, CategoryType
@@ -27,7 +27,7 @@ from duotrain.data.cell_forms import (
     find_conflicts,
 )
 from duotrain.inference.onnx.builder import GraphBuilder
-from duotrain.inference.onnx.chunks import add_chunked_map
+from duotrain.inference.onnx.chunks import add_chunked_map, add_unique
 from duotrain.inference.onnx.folding import add_folding
 from duotrain.inference.onnx.text import (
     add_bucket_indexes,
@@ -76,7 +76,7 @@ def add_category_indexes(
         groups.setdefault(_TextRules.from_encoder(encoder), {})[name] = encoder
     results, is_strict = {}, builder.model.job.get_rules().reads_cells_strictly
     for rules, encoders in groups.items():
-        vectors, positions = zip(*(_add_unique(builder, columns[n]) for n in encoders), strict=True)
+        vectors, positions = zip(*(add_unique(builder, columns[n]) for n in encoders), strict=True)
         parts = add_chunked_map(builder, vectors, _TEXT_TYPES, partial(_add_texts, rules))
         for name, raw_texts, rows, part in zip(encoders, vectors, positions, parts, strict=True):
             conflicts = find_conflicts(forms, name, is_strict)
@@ -88,17 +88,6 @@ def add_category_indexes(
                 builder.add_node("Gather", is_invalid, rows),
             )
     return results
-
-
-def _add_unique(builder: GraphBuilder, raw_texts: str) -> tuple[str, str]:
-    """Return at least one distinct text, and the position of each of `raw_texts` among them."""
-    add_node, add_constant = builder.add_node, builder.add_constant
-    raw_texts = add_node("Concat", raw_texts, add_constant(["-"]), axis=0)
-    distinct_texts, positions = (
-        f"{kind}_{len(builder.nodes)}" for kind in ("distinct", "positions")
-    )
-    builder.nodes.append(helper.make_node("Unique", [raw_texts], [distinct_texts, "", positions]))
-    return distinct_texts, add_node("Slice", positions, add_constant([0]), add_constant([-1]))
 
 
 def _add_texts(rules: _TextRules, builder: GraphBuilder, raw_texts: str) -> _Texts:

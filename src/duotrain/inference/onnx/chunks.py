@@ -30,6 +30,17 @@ def add_chunked_map(
     return parts
 
 
+def add_unique(builder: GraphBuilder, raw_texts: str) -> tuple[str, str]:
+    """Return at least one distinct text, and the position of each of `raw_texts` among them."""
+    add_node, add_constant = builder.add_node, builder.add_constant
+    raw_texts = add_node("Concat", raw_texts, add_constant(["-"]), axis=0)
+    distinct_texts, positions = (
+        f"{kind}_{len(builder.nodes)}" for kind in ("distinct", "positions")
+    )
+    builder.nodes.append(helper.make_node("Unique", [raw_texts], [distinct_texts, "", positions]))
+    return distinct_texts, add_node("Slice", positions, add_constant([0]), add_constant([-1]))
+
+
 def _add_loop(
     builder: GraphBuilder,
     texts: str,

@@ -188,7 +188,7 @@ def _add_categorical_inputs(builder: GraphBuilder) -> Sequence[_InputPart]:
     if builder.model.job.get_rules().folds_categories:
         encodings = add_category_indexes(builder, vectors)
     else:
-        encodings = {name: add_legacy_indexes(builder, s, vectors[name]) for name, s in columns}
+        encodings = add_legacy_indexes(builder, vectors)
     parts = []
     for name, spec in columns:
         indexes, is_invalid = encodings[name]
