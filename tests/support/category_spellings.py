@@ -1,6 +1,6 @@
 """How databases, libraries and spreadsheets write the same value."""
 
-# The key is the canonical text. The ONNX graph rewrites all of these.
+# The key is the canonical text.
 COMMON_SPELLINGS = {
     "": [
         *(" ", "NULL", "\\N", "\\\\N", "NaT", "(null)", "<null>", "?", ".", "0000-00-00 00:00:00"),
@@ -81,7 +81,6 @@ COMMON_SPELLINGS = {
     "izmir kapi": ["\u0130zmir Kap\u0131", "i\u0307zmir KAPI"],
     "\u03bf\u03b4\u03bf\u03c3": ["\u039f\u0394\u039f\u03a3", "\u03bf\u03b4\u03bf\u03c2"],
 }
-# The ONNX graph marks these.
 RARE_SPELLINGS = {
     "5411": ["5.411E3", "5411.E0", "5.41100000000000E 003"],
     "0": ["0E-10"],

@@ -66,9 +66,9 @@ GROUPED_FRACTION_PATTERN = (
     _FIRST_GROUP + r"(?:(?:[, '][0-9]{3})+\.[0-9]*|(?:[. '][0-9]{3})+,[0-9]+)"
 )
 # Exports write an exponent with a sign or after a point. Without both, "12E3" is a code.
-_EXPONENT_PATTERN = r"[+-]?(?:(?:[0-9]+\.[0-9]*|\.[0-9]+)e[+ -]?|[0-9]+e[+-])[0-9]{1,3}"
+EXPONENT_PATTERN = r"[+-]?(?:(?:[0-9]+\.[0-9]*|\.[0-9]+)e[+ -]?|[0-9]+e[+-])[0-9]{1,3}"
 _COMMA_PATTERN = "[+-]?[0-9]*,[0-9]+(?:e[+-]?[0-9]{1,3})?"
-_TRAILING_MINUS_TEXT = re.compile("[0-9]+(?:[,. '][0-9]{3})*(?:[.,][0-9]+)?-")
+TRAILING_MINUS_TEXT = re.compile("[0-9]+(?:[,. '][0-9]{3})*(?:[.,][0-9]+)?-")
 # Binary values as PostgreSQL and SQL Server write them. Oracle writes only the digits.
 PREFIXED_HEX_PATTERN = r"[\\0]x[0-9a-f]{16,}"
 _ESCAPED_BYTE, _IDENTIFIER_BYTE = r"\\x[0-9a-f]{2}", "2[0d-f]|3[0-9]|[46][1-9a-f]|[57][0-9a]|5f"
@@ -102,15 +102,14 @@ DATE_PATTERN = f"([0-9]{{4}})[-/.]({_MONTH})[-/.]({_DAY})"
 _COMPACT_DATE = f"(?:(?:19|20)[0-9]{{2}}|9999){_PADDED_MONTH}{_PADDED_DAY}"
 _PADDED_HOUR = "(?:[01][0-9]|2[0-3])"
 DATE_DIGITS_TEXT = re.compile(f"{_COMPACT_DATE}(?:{_PADDED_HOUR}(?:[0-5][0-9]){{2}})?")
-# `{zone}` is a placeholder. After "-" or "_", fewer or more fields are a serial number.
-COMPACT_TIMESTAMP_TEMPLATE = (
-    f"{_COMPACT_DATE}(?:[t ]{_PADDED_HOUR}:?[0-5][0-9](?::?[0-5][0-9](?:[.,][0-9]+)?)?{{zone}}"
+_ZONE = "(?: ?(?:z|utc|gmt))?(?: ?([+-])([01][0-9]|2[0-3])(?::?([0-5][0-9]))?(?: [a-z]+)?)?"
+# After "-" or "_", fewer or more fields are a serial number.
+COMPACT_TIMESTAMP_PATTERN = (
+    f"{_COMPACT_DATE}(?:[t ]{_PADDED_HOUR}:?[0-5][0-9](?::?[0-5][0-9](?:[.,][0-9]+)?)?{_ZONE}"
     rf"|[_-]{_PADDED_HOUR}(?::?[0-5][0-9]){{2}}(?:\.[0-9]+)?)"
 )
 _COMPACT_FIELDS = re.compile("(....)(..)(..)(?:[t _-]?(..):?(..)(?::?([0-9]{2}))?)?(.*)")
-_ZONE = "(?: ?(?:z|utc|gmt))?(?: ?([+-])([01][0-9]|2[0-3])(?::?([0-5][0-9]))?(?: [a-z]+)?)?"
-_COMPACT_TIMESTAMP_PATTERN = COMPACT_TIMESTAMP_TEMPLATE.replace("{zone}", _ZONE)
-_TIMESTAMP_PATTERN = (
+TIMESTAMP_PATTERN = (
     f"{DATE_PATTERN}(?:[t -]([01]?[0-9]|2[0-4])[:.]([0-5][0-9])"
     f"(?:[:.]([0-5][0-9]|60)(?:[.,]([0-9]+))?)?(?: ?([ap])m)?{_ZONE})?"
 )
@@ -131,6 +130,25 @@ _FRACTION = "(?:[.,]([0-9]{1,9}))?"
 _CLOCK = "([0-9]{1,9}):([0-5][0-9]):([0-5][0-9])" + _FRACTION
 _DAYS, _HOURS, _MINUTES, _SECONDS = (
     f"(?:([0-9]{{1,12}}){unit})" for unit in ("d", "h", "m", _FRACTION + "s")
+)
+# A time of day is the duration since midnight, because writers store each as the other.
+TIME_PATTERN = f"([01]?[0-9]|2[0-4]):([0-5][0-9])(?::([0-5][0-9]){_FRACTION})?(?: ?([ap])m)?"
+# pandas, Python, PostgreSQL and DuckDB
+DAYS_PATTERN = f"(-?[0-9]{{1,9}}) days?(?:,? ([+-])?{_CLOCK})?"
+INTERVAL_PATTERNS = (
+    # MySQL, Oracle and .NET
+    f"([+-]?)(?:([0-9]{{1,9}})[ .])?{_CLOCK}",
+    # Spark
+    f"interval '([+-]?)([0-9]{{1,9}})(?: {_CLOCK})?' day(?: to second)?",
+)
+# A pattern per first unit keeps "p" and "pt" text.
+ISO_DURATION_PATTERNS = (
+    f"(-?)p{_DAYS}(?:t{_HOURS}?{_MINUTES}?{_SECONDS}?)?",
+    f"(-?)p{_DAYS}?t{_HOURS}{_MINUTES}?{_SECONDS}?",
+    f"(-?)p{_DAYS}?t{_HOURS}?{_MINUTES}{_SECONDS}?",
+    f"(-?)p{_DAYS}?t{_HOURS}?{_MINUTES}?{_SECONDS}",
+    # PostgreSQL and Java repeat the sign in each field.
+    f"p(-){_DAYS}(?:t(?:-{_HOURS})?(?:-{_MINUTES})?(?:-{_SECONDS})?)?",
 )
 # Years and months of PostgreSQL, DuckDB and ISO 8601. The first two write any remainder alike.
 _COUNT = "-?[0-9]{1,9}"
@@ -159,14 +177,14 @@ VALID_DATE_PATTERN = (
     "(?:[0-9]{4}-(?:(?:0[1-9]|1[0-2])-(?:0[1-9]|1[0-9]|2[0-8])|(?:0[13-9]|1[0-2])-(?:29|30)"
     f"|(?:0[13578]|1[02])-31)|(?:[0-9]{{2}}{_MULTIPLE_OF_4}|{_MULTIPLE_OF_4}00)-02-29)"
 )
-_NUMBER_PATTERN = f"{DECIMAL_PATTERN}|{_EXPONENT_PATTERN}"
+_NUMBER_PATTERN = f"{DECIMAL_PATTERN}|{EXPONENT_PATTERN}"
 # A cell of a declared type must have one of its notations, and then denote one of its values.
 NOTATION_BY_TYPE = {
     "integer": re.compile(
         f"{_NUMBER_PATTERN}|{_COMMA_PATTERN}|{GROUPED_INTEGER_PATTERN}|{GROUPED_FRACTION_PATTERN}"
     ),
     "boolean": re.compile("|".join([_NUMBER_PATTERN, _COMMA_PATTERN, *DIGIT_BY_DECLARED_BOOLEAN])),
-    "date": re.compile(f"{_NUMBER_PATTERN}|{_TIMESTAMP_PATTERN}|{_COMPACT_TIMESTAMP_PATTERN}"),
+    "date": re.compile(f"{_NUMBER_PATTERN}|{TIMESTAMP_PATTERN}|{COMPACT_TIMESTAMP_PATTERN}"),
 }
 CANONICAL_TEXT_BY_TYPE = {
     "integer": re.compile("-?[0-9]+"),
@@ -222,7 +240,7 @@ def _parse_value(text: str, has_decimal_commas: bool) -> str | None:
         return text.lstrip("0") or "0"
     if not VALUE_TEXT.fullmatch(text):
         return None
-    if _TRAILING_MINUS_TEXT.fullmatch(text):
+    if TRAILING_MINUS_TEXT.fullmatch(text):
         return _parse_value(f"-{text[:-1]}", has_decimal_commas)
     has_comma = "," in text and re.fullmatch(_COMMA_PATTERN, text) is not None
     if has_comma != has_decimal_commas and SINGLE_GROUP_TEXT.fullmatch(text):
@@ -391,27 +409,15 @@ _PARSER_BY_PATTERN: dict[str, Callable[[re.Match[str]], str]] = {
     DECIMAL_PATTERN: _parse_decimal,
     UUID_PATTERN: _parse_uuid,
     INFINITY_PATTERN: _parse_infinity,
-    _TIMESTAMP_PATTERN: _parse_timestamp,
-    _COMPACT_TIMESTAMP_PATTERN: _parse_compact_timestamp,
-    _EXPONENT_PATTERN: _parse_exponent,
+    TIMESTAMP_PATTERN: _parse_timestamp,
+    COMPACT_TIMESTAMP_PATTERN: _parse_compact_timestamp,
+    EXPONENT_PATTERN: _parse_exponent,
     GROUPED_INTEGER_PATTERN: _parse_grouped_integer,
     GROUPED_FRACTION_PATTERN: _parse_grouped_fraction,
     DOLLAR_PATTERN: _parse_decimal,
-    # A time of day is the duration since midnight, because writers store each as the other.
-    f"([01]?[0-9]|2[0-4]):([0-5][0-9])(?::([0-5][0-9]){_FRACTION})?(?: ?([ap])m)?": _parse_time,
-    # pandas, Python, PostgreSQL and DuckDB
-    f"(-?[0-9]{{1,9}}) days?(?:,? ([+-])?{_CLOCK})?": _parse_duration,
-    # MySQL, Oracle and .NET
-    f"([+-]?)(?:([0-9]{{1,9}})[ .])?{_CLOCK}": _parse_interval,
-    # Spark
-    f"interval '([+-]?)([0-9]{{1,9}})(?: {_CLOCK})?' day(?: to second)?": _parse_interval,
-    # ISO 8601. A pattern per first unit keeps "p" and "pt" text.
-    f"(-?)p{_DAYS}(?:t{_HOURS}?{_MINUTES}?{_SECONDS}?)?": _parse_interval,
-    f"(-?)p{_DAYS}?t{_HOURS}{_MINUTES}?{_SECONDS}?": _parse_interval,
-    f"(-?)p{_DAYS}?t{_HOURS}?{_MINUTES}{_SECONDS}?": _parse_interval,
-    f"(-?)p{_DAYS}?t{_HOURS}?{_MINUTES}?{_SECONDS}": _parse_interval,
-    # PostgreSQL and Java repeat the sign in each field.
-    f"p(-){_DAYS}(?:t(?:-{_HOURS})?(?:-{_MINUTES})?(?:-{_SECONDS})?)?": _parse_interval,
+    TIME_PATTERN: _parse_time,
+    DAYS_PATTERN: _parse_duration,
+    **dict.fromkeys([*INTERVAL_PATTERNS, *ISO_DURATION_PATTERNS], _parse_interval),
     MONTHS_PATTERN: _parse_months,
     SQL_MONTHS_PATTERN: _parse_sql_months,
     BINARY_PATTERN: _refuse_binary,
@@ -423,4 +429,4 @@ _PARSER_BY_PATTERN: dict[str, Callable[[re.Match[str]], str]] = {
     REGIONAL_DATE_PATTERN: _refuse_regional_date,
 }
 _PARSERS = [(re.compile(pattern), parse) for pattern, parse in _PARSER_BY_PATTERN.items()]
-VALUE_TEXT = re.compile("|".join([*_PARSER_BY_PATTERN, _TRAILING_MINUS_TEXT.pattern]))
+VALUE_TEXT = re.compile("|".join([*_PARSER_BY_PATTERN, TRAILING_MINUS_TEXT.pattern]))

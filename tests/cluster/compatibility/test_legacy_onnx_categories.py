@@ -67,6 +67,12 @@ def test_graph_marks_other_forms_and_its_remedy_works(graph_and_encoder, text):
     assert compute_indexes([normalize_category(text)]) == encoder.encode_cells([text])
 
 
+@pytest.mark.xfail(strict=True, raises=InvalidRowError, reason="the graph rewrites fewer notations")
+def test_graph_of_an_earlier_release_scores_every_notation():
+    compute_indexes, encoder = create_index_function(HASHED)
+    assert compute_indexes(REFUSED_TEXTS) == encoder.encode_cells(REFUSED_TEXTS)
+
+
 @pytest.mark.parametrize("text", ["POS", "pos.", "CAFÉ", "1,5", "True", "A.B*"])
 def test_graph_refuses_a_misspelled_listed_value_like_predict(text):
     compute_indexes, encoder = create_index_function(LISTED)

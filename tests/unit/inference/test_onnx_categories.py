@@ -84,6 +84,36 @@ def generate_texts(count, seed=0):
     return texts
 
 
+# Each template has the alternatives of its consecutive parts, with "|" between them.
+ZONES = "|z| utc|+01|-0530| +23:59|-23:59| gmt+01:00| -00:00|+0100 cet|+01 pm"
+FRACTIONS = "||.0|.5|,25|.000000001|.999999999|.1234567890"
+CLOCK = "0|00|1|12|23|24|720|999999999", ":00|:01|:59", ":00|:59", FRACTIONS
+NOTATION_TEMPLATES = [
+    ("|+|-", "|0|007|5411|" + "9" * 30, "|.|.0|.50|.001", "e|e+|e-|e ", "0|1|02|3|31|32|33|999"),
+    ("0|5|005|5411", "|,411|.411| 411|'411", "|,000|.000", "|.5|,5|,50", "-"),
+    (
+        *("0000|0001|1900|2000|2023|2024|9999", "-1-|-02-|/4/|.12.", "1|01|28|29|30|31", "t| |-"),
+        *("0|00|9|12|23|24", ":00|.30|:59", "|:00|.59|:60|:59.5|.00,250", "|| am|pm", ZONES),
+    ),
+    ("1900|2024|9999", "0101|0229|1231", "t| |_|-", "00|23", "00|:59", "|00|:59", FRACTIONS, ZONES),
+    (*CLOCK, "|| am|pm"),
+    ("|-", "0|1|999999999", " day| days", " |, | +| -", *CLOCK),
+    ("|+|-", "|0 |1.|30 |999999999.", *CLOCK),
+    ("interval '", "|+|-", "0|30", "| 0:00:00| 23:59:59.5", "' day|' day to second"),
+    ("p|-p|p-", "|0d|999999999999d", "t|t-", "|0h|25h", "|90m|-1m", "|0s|0.5s|-1,25s|61s"),
+    ("|a|\u1ea1|\u1b06", *["|\u0301|\u0300|\u0323|\u0345|\u0307|\u05c8|\u0344|i| "] * 5),
+]
+
+
+def generate_notations(count, seed=0):
+    """Return `count` texts for each template, most of them at a boundary of their fields."""
+    generator = random.Random(seed)
+    return [
+        "".join(generator.choice(part.split("|")) for part in template)
+        for template in NOTATION_TEMPLATES * count
+    ]
+
+
 def test_graph_rewrites_common_spellings(hashed_graph):
     compute_indexes, encoder = hashed_graph
     canonical_texts, texts = zip(*list_pairs(COMMON_SPELLINGS), strict=True)
@@ -107,20 +137,14 @@ def test_long_user_agent_is_scored(hashed_graph):
     assert compute_indexes(texts) == encoder.encode_cells(texts)
 
 
-def test_rare_notation_is_marked_and_its_canonical_text_is_scored(hashed_graph):
-    compute_indexes, encoder = hashed_graph
-    for canonical, text in list_pairs(RARE_SPELLINGS):
-        assert compute_indexes([text, canonical]) == [None, find_index(encoder, text)], text
-
-
 @pytest.mark.parametrize("column", COLUMNS.values(), ids=COLUMNS)
 def test_no_text_gets_another_index_than_in_predict(column, capfd):
     compute_indexes, encoder = create_graph(column)
-    texts = generate_texts(3000)
+    texts = generate_texts(3000) + generate_notations(300)
+    texts = [text for text in texts if len(text.rstrip(" ")) <= MAX_TEXT_LENGTH]
     indexes, expected = compute_indexes(texts), [find_index(encoder, text) for text in texts]
     rows = zip(texts, indexes, expected, strict=True)
-    assert [text for text, index, each in rows if index not in (None, each)] == []
-    assert len(texts) - indexes.count(None) > 0.8 * (len(texts) - expected.count(None))
+    assert [text for text, index, each in rows if index != each] == []
     assert capfd.readouterr().err == ""  # RE2 logs each match of a pattern that is too large.
 
 
@@ -187,10 +211,10 @@ def test_graph_marks_exactly_the_numbers_that_predict_refuses(tmp_path, column_i
     assert session.run(["scores"], {"numeric": np.zeros((0, 3))})[0].shape == (0, 1)
 
 
-def test_padded_value_of_only_invisible_characters_is_marked():
+def test_padded_value_of_only_invisible_characters_is_scored():
     compute_indexes, encoder = create_graph('values = ["pos", "\u200b"]')
     assert find_index(encoder, "\u200b  ") == 1
-    assert compute_indexes(["\u200b  ", "\u200b", "", " pos "]) == [None, 1, 2, 0]
+    assert compute_indexes(["\u200b  ", "\u200b", "", " pos "]) == [1, 1, 2, 0]
 
 
 def create_wide_model(column_texts, rules=None):
@@ -267,8 +291,8 @@ def test_long_text_does_not_multiply_the_memory_of_other_rows(tmp_path):
     assert peak_kilobytes < 500_000
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the graph rewrites fewer notations")
 def test_graph_scores_every_notation_that_predict_scores(hashed_graph):
     compute_indexes, encoder = hashed_graph
     texts = [text for _, text in list_pairs(RARE_SPELLINGS)]
     assert compute_indexes(texts) == encoder.encode_cells(texts)
+    assert [compute_indexes([text])[0] for text in texts] == encoder.encode_cells(texts)

@@ -7,7 +7,6 @@ from typing import NamedTuple
 
 from onnx import TensorProto
 
-from duotrain.config.category_folding import fold_text
 from duotrain.config.category_values import DIGIT_BY_BOOLEAN_CATEGORY, VALUE_TEXT, CategoryType
 from duotrain.data.categories import (
     AMBIGUOUS_INDEX,
@@ -28,7 +27,7 @@ from duotrain.data.cell_forms import (
 )
 from duotrain.inference.onnx.builder import GraphBuilder
 from duotrain.inference.onnx.chunks import add_chunked_map, add_unique
-from duotrain.inference.onnx.folding import add_folding
+from duotrain.inference.onnx.folding import add_folding, add_stripping
 from duotrain.inference.onnx.text import (
     add_bucket_indexes,
     add_index_lookup,
@@ -56,13 +55,14 @@ class _TextRules(NamedTuple):
 class _Texts(NamedTuple):
     """The names of vectors with one element per raw text."""
 
+    stripped: str
     folded: str
     canonical: str
     is_unreadable: str
     is_invalid: str
 
 
-_TEXT_TYPES = TensorProto.STRING, TensorProto.STRING, TensorProto.BOOL, TensorProto.BOOL
+_TEXT_TYPES = [TensorProto.STRING] * 3 + [TensorProto.BOOL] * 2
 
 
 def add_category_indexes(
@@ -78,11 +78,9 @@ def add_category_indexes(
     for rules, encoders in groups.items():
         vectors, positions = zip(*(add_unique(builder, columns[n]) for n in encoders), strict=True)
         parts = add_chunked_map(builder, vectors, _TEXT_TYPES, partial(_add_texts, rules))
-        for name, raw_texts, rows, part in zip(encoders, vectors, positions, parts, strict=True):
+        for name, rows, part in zip(encoders, positions, parts, strict=True):
             conflicts = find_conflicts(forms, name, is_strict)
-            indexes, is_invalid = _add_encoding(
-                builder, encoders[name], raw_texts, _Texts(*part), conflicts
-            )
+            indexes, is_invalid = _add_encoding(builder, encoders[name], _Texts(*part), conflicts)
             results[name] = (
                 builder.add_node("Gather", indexes, rows),
                 builder.add_node("Gather", is_invalid, rows),
@@ -100,18 +98,18 @@ def _add_texts(rules: _TextRules, builder: GraphBuilder, raw_texts: str) -> _Tex
     if rules.parses_values:
         texts, is_refused = _add_normalization(builder, rules, raw_texts, folded_texts)
         is_invalid = add_node("Or", is_invalid, is_refused)
-    return _Texts(folded_texts, texts, is_unreadable, is_invalid)
+    stripped_texts = add_stripping(builder, raw_texts, is_unreadable)
+    return _Texts(stripped_texts, folded_texts, texts, is_unreadable, is_invalid)
 
 
 def _add_encoding(
     builder: GraphBuilder,
     encoder: CategoryEncoder,
-    raw_texts: str,
     derived_texts: _Texts,
     refused_forms: Collection[CellForm],
 ) -> tuple[str, str]:
     add_node, spec = builder.add_node, encoder.spec
-    folded_texts, texts, is_unreadable, is_invalid = derived_texts
+    stripped_texts, folded_texts, texts, is_unreadable, is_invalid = derived_texts
     if spec.values is None:
         if not spec.type:
             is_long_fraction = _add_conjunction(
@@ -124,18 +122,12 @@ def _add_encoding(
     indexes = add_index_lookup(builder, texts, encoder.canonical_indexes, other_index)
     for keys, table, is_key_invalid in (
         (folded_texts, encoder.folded_indexes, is_unreadable),
-        (raw_texts, encoder.exact_indexes, builder.add_constant(False)),
+        (stripped_texts, encoder.exact_indexes, builder.add_constant(False)),
     ):
         found_indexes = add_index_lookup(builder, keys, {"": other_index} | table, other_index)
         is_absent = add_node("Equal", found_indexes, builder.add_constant(other_index))
         indexes = add_node("Where", is_absent, indexes, found_indexes)
         is_invalid = add_node("Or", add_node("And", is_absent, is_invalid), is_key_invalid)
-    if any(not fold_text(value) for value in encoder.exact_indexes):
-        # `predict` strips such a value's padding, which the folded text does not show.
-        is_empty = add_node("Equal", folded_texts, builder.add_constant(""))
-        has_text = add_node("Not", add_node("Equal", raw_texts, builder.add_constant("")))
-        is_padded = add_node("And", add_node("And", is_empty, has_text), is_absent)
-        is_invalid = add_node("Or", is_invalid, is_padded)
     is_ambiguous = add_node("Equal", indexes, builder.add_constant(AMBIGUOUS_INDEX))
     return indexes, add_node("Or", is_invalid, is_ambiguous)
 

@@ -4,17 +4,20 @@ import functools
 import sys
 import unicodedata
 
+from onnx import TensorProto, helper
+
 from duotrain.config.category_folding import (
     QUOTED_TEXT,
     REPLACEMENT_BY_ESCAPE_PATTERN,
     fold_character,
 )
-from duotrain.config.category_text import NEWER_NFC_CHARACTER
+from duotrain.config.category_text import NEWER_NFC_CHARACTER, normalize_unicode
 from duotrain.inference.onnx.builder import GraphBuilder
 from duotrain.inference.onnx.text import (
     TOKEN_MARK_PATTERN,
     add_concatenation,
     add_conditional_rewrite,
+    add_index_lookup,
     add_join,
     add_match,
     add_replacement,
@@ -23,8 +26,6 @@ from duotrain.inference.onnx.text import (
     add_tokens,
     add_translation,
     create_class,
-    join_alternatives,
-    list_unordered_marks,
 )
 
 # The character matrix has this many columns at most, whatever one row of a call holds.
@@ -38,7 +39,7 @@ _DOTTED_I = r"i\x{307}"
 def add_folding(
     builder: GraphBuilder, raw_texts: str, case_sensitive: bool, decodes_escapes: bool
 ) -> tuple[str, str]:
-    """Return the folded texts, and which ones are invalid UTF-8, too long or not NFD."""
+    """Return the folded texts, and which ones are invalid UTF-8 or too long."""
     add_node = builder.add_node
     # Unlike ".", this class matches no surrogate or overlong sequence, which `Tokenizer` refuses.
     character = r"[\x{0}-\x{d7ff}\x{e000}-\x{10ffff}]"
@@ -48,8 +49,8 @@ def add_folding(
         builder, add_tokens(builder, texts), _list_foldings(case_sensitive)
     )
     texts = add_join(builder, characters)
-    candidates = add_selection(builder, add_match(builder, texts, ".*[^ -~].*"), texts)
-    is_unordered = add_match(builder, candidates, *_create_non_nfd_patterns())
+    has_marks = add_match(builder, texts, f".*{create_class(_list_combining_classes())}{{2}}.*")
+    texts = add_conditional_rewrite(builder, has_marks, texts, "-", _add_mark_ordering)
     if decodes_escapes:
         has_escape = add_match(builder, texts, f".*(?:{_ESCAPE_PATTERN}).*")
         texts = add_conditional_rewrite(builder, has_escape, texts, "-", _add_escape_decoding)
@@ -58,7 +59,31 @@ def add_folding(
     texts = add_search(builder, texts, "[^ ](?:.*[^ ])?")
     is_quoted = add_match(builder, texts, QUOTED_TEXT.pattern)
     texts = add_conditional_rewrite(builder, is_quoted, texts, "", _add_unquoting)
-    return texts, add_node("Or", add_node("Not", is_readable), is_unordered)
+    return texts, add_node("Not", is_readable)
+
+
+def add_stripping(builder: GraphBuilder, raw_texts: str, is_unreadable: str) -> str:
+    """Repeat `str.strip` for the texts that `add_folding` can read."""
+    spaces = create_class(filter(str.isspace, _list_characters()))
+    is_padded = add_match(builder, raw_texts, f"(?s){spaces}.*|.*{spaces}")
+    is_padded = builder.add_node("And", is_padded, builder.add_node("Not", is_unreadable))
+    other = f"[^{spaces[1:]}"
+    add_rewrite = functools.partial(add_search, pattern=f"(?s){other}(?:.*{other})?")
+    return add_conditional_rewrite(builder, is_padded, raw_texts, "-", add_rewrite)
+
+
+def _add_mark_ordering(builder: GraphBuilder, texts: str) -> str:
+    """Sort each run of combining marks by class, as NFD does. `TopK` keeps the order of ties."""
+    add_node, add_constant = builder.add_node, builder.add_constant
+    tokens = add_replacement(builder, add_tokens(builder, texts), TOKEN_MARK_PATTERN, "")
+    classes = add_index_lookup(builder, tokens, _list_combining_classes(), 0)
+    is_starter = add_node("Cast", add_node("Equal", classes, add_constant(0)), to=TensorProto.INT64)
+    run_indexes = add_node("CumSum", is_starter, add_constant(1))
+    keys = add_node("Add", add_node("Mul", run_indexes, add_constant(256)), classes)
+    inputs = [keys, add_node("Shape", tokens, start=1)]
+    outputs = [f"{builder.prefix}{name}" for name in ("sorted_keys", "sorted_indexes")]
+    builder.nodes.append(helper.make_node("TopK", inputs, outputs, largest=0))
+    return add_join(builder, add_node("GatherElements", tokens, outputs[1], axis=1))
 
 
 def _add_escape_decoding(builder: GraphBuilder, texts: str) -> str:
@@ -93,16 +118,16 @@ def _list_characters() -> list[str]:
 
 @functools.cache
 def _list_foldings(case_sensitive: bool) -> dict[str, str]:
-    foldings = ((each, fold_character(each, case_sensitive)) for each in _list_characters())
+    foldings = (
+        (each, normalize_unicode(fold_character(each, case_sensitive), "NFD"))
+        for each in _list_characters()
+    )
     return {character: text for character, text in foldings if text != character}
 
 
 @functools.cache
-def _create_non_nfd_patterns() -> list[str]:
-    """Return patterns of which one matches any text of folded characters that NFD changes."""
-    characters = [each for each in _list_characters() if not NEWER_NFC_CHARACTER.match(each)]
-    composed = create_class(
-        each for each in characters if not unicodedata.is_normalized("NFD", each)
-    )
-    sequences = [composed, *list_unordered_marks(filter(unicodedata.combining, characters))]
-    return [f".*(?:{group}).*" for group in join_alternatives(sequences)]
+def _list_combining_classes() -> dict[str, int]:
+    marks = filter(unicodedata.combining, _list_characters())
+    return {
+        each: unicodedata.combining(each) for each in marks if not NEWER_NFC_CHARACTER.match(each)
+    }

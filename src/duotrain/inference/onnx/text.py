@@ -3,7 +3,7 @@
 import itertools
 import re
 import unicodedata
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from functools import reduce
 from typing import Any
 
@@ -153,6 +153,18 @@ def add_join(builder: GraphBuilder, tokens: str) -> str:
         add_node("Expand", add_constant([""]), add_node("Shape", tokens, end=1)),
         body=helper.make_graph(body.nodes, "join", values[:3], values[3:]),
     )
+
+
+def add_fields(builder: GraphBuilder, texts: str, pattern: str, count: int) -> list[str]:
+    """Return the first `count` matches of `pattern`, which every text must have."""
+    tokens = add_tokens(builder, texts, pattern)
+    return [add_token_column(builder, tokens, index) for index in range(count)]
+
+
+def add_format(builder: GraphBuilder, template: str, fields: Sequence[str]) -> str:
+    literals = [text and builder.add_constant(text) for text in template.split("{}")]
+    parts = (part for pair in zip(literals, [*fields, ""], strict=True) for part in pair if part)
+    return add_concatenation(builder, *parts)
 
 
 def list_unordered_marks(marks: Iterable[str]) -> list[str]:

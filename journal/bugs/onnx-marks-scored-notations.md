@@ -1,0 +1,22 @@
+# ONNX marked notations as invalid that `predict` scores
+
+**Status.** Fixed for category version 4. Open for models of 0.1.0 and 0.2.0.
+
+**Found by.** A reading of the manual of 0c1e8b0, which stated it as a limit.
+
+**Symptom.** A row with `5.411E3`, `2024-02-29T19:00:00-05:00`, `-PT0.5S`, `5.411,50-` or combining marks out of order had no score.
+Nor had a padded listed value like `" B"`, if `b` was listed too.
+
+**Cause.** The graph had no arithmetic on text for exponents, offsets and signs, and did not sort marks or strip a listed value.
+
+**Fix.** Each parser of `category_values` has a rewrite with the same pattern. An exponent moves the point in a matrix of digits, because float64 would round.
+A zone's offset shifts the date by a table of the 4,800 month lengths. `TopK` sorts the marks. On 90,240 generated and mutated texts, seven kinds of column then had
+the index or the refusal of `predict` for every text. The tests of the notations also passed in ONNX Runtime 1.20.1.
+
+**Cost.** The file has 471 KB instead of 439 KB. On a loaded machine, 20,000 distinct timestamps took 0.42 to 0.50 s of processor time instead of 0.41 to 0.42 s,
+and 20,000 other texts 0.14 to 0.17 s instead of 0.21 s.
+
+**What remains.** Text above 1,000 characters stays marked, which [bounds a call's memory](onnx-text-memory.md). Category versions 1 to 3 have their own graph.
+
+**Test.** `test_graph_scores_every_notation_that_predict_scores`, and `test_no_text_gets_another_index_than_in_predict`, which no longer accepts a marked row.
+`test_graph_of_an_earlier_release_scores_every_notation` is expected to fail.
