@@ -56,7 +56,7 @@ def test_parts_may_have_a_silo_name_that_extends_another(tmp_path):
     [
         *(
             (f"b{suffix}", f"b{suffix}: this could be a silo's data")
-            for suffix in ("", ".xlsx", ".txt", ".zip", ".json", ".parquet.gzip", ".csv.xz", ".gz")
+            for suffix in ("", ".xlsx", ".txt", ".zip", ".json", ".csv.gzip", ".csv.xz", ".gz")
         ),
         ("validation/a.xlsx", "a.xlsx: this could be a silo's data"),
         ("validation/b.csv", "b.csv: the validation file matches no silo ('a')"),

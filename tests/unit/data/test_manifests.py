@@ -2,6 +2,7 @@
 
 import json
 
+import msgspec
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
@@ -74,3 +75,23 @@ def test_files_that_list_no_current_part_are_ignored(tmp_path):
     (path / "_committed_8").write_text(json.dumps({"removed": [parts[0].name]}))
     parts[0].unlink()
     assert count_rows(path) == 4
+
+
+def test_marker_of_another_format_needs_no_value_error_from_msgspec(tmp_path, monkeypatch):
+    """In msgspec 0.19, DecodeError is no subclass of ValueError."""
+    write_parts(path := tmp_path / "bank", 1, "manifest")
+    monkeypatch.setattr(msgspec, "DecodeError", type("DecodeError", (Exception,), {}))
+    decode = msgspec.json.decode
+
+    def decode_json(content, **options):
+        try:
+            return decode(content, **options)
+        except msgspec.MsgspecError as error:
+            raise msgspec.DecodeError from error
+
+    monkeypatch.setattr(msgspec.json, "decode", decode_json)
+    (path / "manifest").write_text("text")
+    assert count_rows(path) == 2
+    (path / "_committed_7").write_text("text")
+    with pytest.raises(DataError, match="cannot read the commit marker"):
+        count_rows(path)

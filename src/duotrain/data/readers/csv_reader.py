@@ -3,6 +3,7 @@
 import csv
 import io
 from collections.abc import Collection, Iterator, Mapping, Sequence
+from contextlib import suppress
 from dataclasses import replace
 from functools import cache, partial
 from itertools import islice
@@ -14,7 +15,13 @@ import pyarrow.compute as pc
 
 from duotrain.config.job import CategoricalSpec
 from duotrain.data.features import ColumnLocation
-from duotrain.data.readers.cells import NUMBER_WITH_MARK, CellBatch, find_columns, fold_name
+from duotrain.data.readers.cells import (
+    NUMBER_WITH_MARK,
+    CellBatch,
+    find_columns,
+    fold_name,
+    match_name,
+)
 from duotrain.data.readers.csv_quotes import (
     check_listed_null_texts,
     check_quoting,
@@ -56,6 +63,7 @@ def read_csv_cells(
     keeps_null_rows: bool,
     is_strict: bool = True,
     extra_names: Sequence[str] = (),
+    unread_number_names: Sequence[str] = (),
     verbatim_names: Collection[str] = (),
     quote_aware_columns: Mapping[str, CategoricalSpec] | None = None,
 ) -> Iterator[CellBatch]:
@@ -65,6 +73,7 @@ def read_csv_cells(
     Blank lines are skipped, and so are rows of empty cells unless `keeps_null_rows` is set.
     In `quote_aware_columns`, it matters whether a cell was quoted, which Arrow does not report.
     The columns `verbatim_names` keep the quotes that Arrow keeps.
+    The columns `unread_number_names` are optional, and can only resolve an ambiguous decimal mark.
     Without `is_strict`, `012,345` shows a decimal comma, as in a run before setup version 7.
     """
     with open_text(path, signature) as file:
@@ -79,7 +88,13 @@ def read_csv_cells(
         for index, name in zip(indexes, names, strict=False)
         if name not in categorical_names
     }
-    decimal_mark = _find_decimal_mark(path, header, number_names, is_strict)
+    fallback_names = {
+        index: name
+        for name in unread_number_names
+        for index in match_name(header.names, name)
+        if index not in indexes[: len(names)]
+    }
+    decimal_mark = _find_decimal_mark(path, header, number_names, is_strict, fallback_names)
     specs = {indexes[names.index(name)]: spec for name, spec in (quote_aware_columns or {}).items()}
     for column_index, spec in specs.items():
         check_listed_null_texts(
@@ -172,7 +187,11 @@ def _find_header(path: Path, sample: str, names: Sequence[str]) -> Header:
 
 
 def _find_decimal_mark(
-    path: Path, header: Header, number_names: dict[int, str], is_strict: bool
+    path: Path,
+    header: Header,
+    number_names: dict[int, str],
+    is_strict: bool,
+    fallback_names: dict[int, str],
 ) -> str | None:
     """Return the mark of the first number whose mark cannot be a thousands separator."""
     # Between commas, only a quoted number can have a decimal comma.
@@ -204,6 +223,10 @@ def _find_decimal_mark(
             return min(marks)[1]
         if is_comma_separated and not has_quotes():
             break
+    if ambiguity is not None and fallback_names and (not is_comma_separated or has_quotes()):
+        with suppress(DataError):
+            if mark := _find_decimal_mark(path, header, fallback_names, is_strict, {}):
+                return mark
     # Locales that separate thousands with points do not separate cells with commas.
     if ambiguity is not None and not is_comma_separated:
         raise ambiguity

@@ -314,6 +314,7 @@ def _read_cells(
                 keeps_null_rows=not has_labels,  # A row of nulls is a valid row to score.
                 is_strict=rules.reads_cells_strictly,
                 extra_names=read_names[len(names) :],
+                unread_number_names=job.data.column_names[len(names) :],
                 verbatim_names=job.data.categorical if rules.hashes_stored_notation else (),
                 quote_aware_columns=job.data.categorical if rules.normalizes_cell_forms else None,
             )

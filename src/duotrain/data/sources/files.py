@@ -61,6 +61,8 @@ _SCRIPT_NAME = re.compile(r".*\.(py|ipynb|r|sas|scala|java|js|sh|bat|ps1)", re.I
 _AUXILIARY_DIRECTORY_NAME = re.compile(
     "docs?|documentation|logs?|scripts|notebooks|queries|configs?|schemas?", re.IGNORECASE
 )
+# As in pandas' `df.parquet.gzip`, these name the codec of the pages inside the file.
+_PARQUET_CODEC_SUFFIXES = (".gzip", ".snappy", ".zstd", ".br")
 _PARQUET_MAGIC = b"PAR1"
 # Hive and Trino write part files without a suffix. Spark appends a counter, and pandas a codec.
 _OPTIONAL_PART_SUFFIX = re.compile(r"(\.(c[0-9]{3}|snappy|gz|gzip|zstd?|lz4|br))?", re.IGNORECASE)
@@ -105,7 +107,7 @@ def is_csv_file(path: Path) -> bool:
 
 
 def is_parquet_table(path: Path) -> bool:
-    return path.suffix.lower() in PARQUET_SUFFIXES or path.is_dir()
+    return _remove_codec_suffix(path).suffix.lower() in PARQUET_SUFFIXES or path.is_dir()
 
 
 def list_table_files(path: Path) -> list[Path]:
@@ -160,10 +162,10 @@ def create_change_error(path: Path) -> DataError:
 
 def create_read_error(path: Path, error: Exception) -> DataError:
     cause = getattr(error, "strerror", None) or " ".join(str(error).split())[:200]
-    return DataError(
-        f"{path}: cannot read the data file ({cause}); give the path of one complete "
-        "Parquet or CSV file"
-    )
+    remedy = "give the path of one complete Parquet or CSV file"
+    if "more than 64 bits" in cause:  # Polars writes this type, which the Arrow format lacks.
+        remedy = "drop each Int128 or UInt128 column, declared or not, or cast it to another type"
+    return DataError(f"{path}: cannot read the data file ({cause}); {remedy}")
 
 
 def _list_validation_tables(
@@ -338,7 +340,11 @@ def _read_prefix(path: Path) -> bytes:
 
 
 def _remove_codec_suffix(path: Path) -> Path:
-    return path.with_suffix("") if path.suffix.lower() in CODEC_BY_SUFFIX else path
+    if path.suffix.lower() in CODEC_BY_SUFFIX:
+        return path.with_suffix("")
+    has_parquet_stem = path.stem.lower().endswith(PARQUET_SUFFIXES)
+    is_codec = path.suffix.lower() in _PARQUET_CODEC_SUFFIXES
+    return path.with_suffix("") if has_parquet_stem and is_codec else path
 
 
 def _split_numbers(text: str) -> list[str | int]:

@@ -66,7 +66,7 @@ def _read_manifest(path: Path) -> _Manifest:
     """Return an empty manifest for an absent file, or one of another format."""
     try:
         return msgspec.json.decode(path.read_bytes(), type=_Manifest)
-    except (OSError, ValueError):
+    except (OSError, ValueError, msgspec.DecodeError):
         return _Manifest()
 
 

@@ -157,7 +157,7 @@ def _check_transactions(directory: Path, names: set[str]) -> None:
 def _read_commit(path: Path) -> _Commit:
     try:
         return msgspec.json.decode(path.read_bytes() or b"{}", type=_Commit)
-    except (OSError, ValueError) as error:
+    except (OSError, ValueError, msgspec.DecodeError) as error:
         raise DataError(
             f"{path}: cannot read the commit marker ({error}); copy the directory again"
         ) from error
