@@ -79,7 +79,7 @@ row's bin is a membership test with an AUC of 0.99 for 3 rows, 0.79 for 100 and 
 ## What remains
 
 The tests are a lower bound: none trains shadow models. A row that is [alone in its category](bugs/row-alone-in-its-category.md) or bin has weights of its
-own. A run that 0.3.0 began has [no class counts](bugs/stored-run-has-no-class-counts.md), so each bank checks its own share of the minimum.
+own. A run that 0.3.0 began has [no class counts](bugs/stored-run-has-no-class-counts.md), so only the public part of the bound applies to it.
 
 The bound has since been extended to [duplicate rows](bugs/copies-met-the-class-minimum.md), [the passes of earlier runs](bugs/earlier-passes-were-not-counted.md) and
 [outlier targets](bugs/outlier-target-showed-its-row.md).

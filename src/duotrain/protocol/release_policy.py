@@ -229,16 +229,10 @@ def _describe_class_minimum(job: Job, minimum: float) -> str:
         factors.append("their distance from it")
     if factors:
         classes += f", counted by {' and '.join(factors)} relative to the largest"
-    description = (
+    return (
         f"about {math.ceil(minimum):,} training rows {classes}, without duplicates and without "
         "those of any one bank"
     )
-    if not job.get_rules().compares_class_counts:
-        description += (
-            " (this run began before release 0.4.0, so each bank needs a share of them in "
-            "proportion to its rows, and a new run does not)"
-        )
-    return description
 
 
 def describe_minimums_refusal(terms: "RunTerms", step: int, name: str) -> str:

@@ -32,7 +32,6 @@ from duotrain.system.concurrency import (
     run_all,
     run_first,
 )
-from duotrain.training.class_minimums import compare_own_counts
 from duotrain.training.placement.plan_history import PlanHistory
 from duotrain.training.placement.topology import is_remote
 
@@ -112,9 +111,6 @@ class SiloComputation:
         layout = node.follower.state.create_layout(
             dict(zip(names, table_sizes, strict=True)), held_out_counts
         )
-        inputs, stream = self._inputs.summary.inputs, layout.stream
-        if comparison := compare_own_counts(node.model.job, inputs, stream, silo_index):
-            node.follower.state.class_comparison = comparison
         executors = ExecutorGroup(
             self._settings,
             node.model,

@@ -11,7 +11,6 @@ import numpy as np
 from numpy.typing import ArrayLike
 
 from duotrain.config.job import CrossEntropySpec, Job
-from duotrain.data.batching.batches import BatchStream
 from duotrain.data.class_counts import CLASS_COUNT, WEIGHT_BIN_COUNT, count_weight_bins
 from duotrain.data.input_summary import InputSummary
 from duotrain.mpc.engine import Engine, T
@@ -39,15 +38,11 @@ class ClassComparison(NamedTuple):
     has_validation_rows: bool
 
 
-def _gives_logits(job: Job) -> bool:
-    is_frozen = job.model.freeze_silo or job.training.is_evaluation
-    has_logits = not is_frozen and job.count_updated_silo_parameters()
-    return bool(has_logits) or isinstance(job.model.loss, CrossEntropySpec)
-
-
 def count_comparison_words(job: Job) -> int:
     """Return 0 if the job certainly gives the banks their logits, or a stored run has none."""
-    if _gives_logits(job):
+    is_frozen = job.model.freeze_silo or job.training.is_evaluation
+    has_logits = not is_frozen and job.count_updated_silo_parameters()
+    if has_logits or isinstance(job.model.loss, CrossEntropySpec):
         return 0
     size = (len(FACTORS) * CLASS_COUNT * count_weight_bins(job) + 1) * len(_CAPS)
     return size * job.get_rules().compares_class_counts
@@ -62,42 +57,19 @@ def create_comparison_term(
     """
     if not count_comparison_words(job):
         return np.empty(0, np.int64)
-    counts, weighted_counts = _count_rows(inputs)
+    counts = np.reshape([rows.estimate_count() for rows in inputs.class_rows], (CLASS_COUNT, -1))
+    bins = np.arange(WEIGHT_BIN_COUNT)
+    ratios = np.tril(2.0 ** (bins - bins[:, None]))
+    # Light rows hide a heavy one only by their variance, so the smallest ratios count squared.
+    relative_weights = np.minimum(ratios, 4 * ratios**2)
     minimums = FACTORS[:, None, None] * release_bound.count_job_minimum(job, training_row_count)
-    terms = _encode_fractions(weighted_counts, minimums, silo_count)
+    terms = _encode_fractions(counts @ relative_weights, minimums, silo_count)
     terms[:, counts.cumsum(axis=1) > counts] = _VETO
     validation_counts = np.array([inputs.positive_validation_rows.estimate_count()], float)
     return np.append(
         terms[:, :, : count_weight_bins(job)],
         _encode_fractions(validation_counts, release_bound.MIN_CLASS_ROW_COUNT, silo_count),
     )
-
-
-def compare_own_counts(
-    job: Job, inputs: InputSummary, stream: BatchStream, silo_index: int
-) -> ClassComparison | None:
-    """Replace the setup's comparison in a stored run that has none. Otherwise return None.
-
-    A bank needs the minimum times its rows, over all rows but the largest bank's. If every bank has
-    that share, the banks beside any one have the minimum. Weights are relative to a bank's own.
-    """
-    if _gives_logits(job) or job.get_rules().compares_class_counts:
-        return None
-    (counts, weighted_counts), row_counts = _count_rows(inputs), stream.row_counts
-    count = weighted_counts[np.arange(CLASS_COUNT), (counts > 0).argmax(axis=1)].min()
-    other_count = stream.row_count - row_counts.max() or stream.row_count
-    share = row_counts[silo_index] / max(1, other_count)
-    minimums = FACTORS * share * release_bound.count_job_minimum(job, stream.training_row_count)
-    return ClassComparison(int(FACTORS[count >= minimums].max(initial=0)), False)
-
-
-def _count_rows(inputs: InputSummary) -> tuple[Words, Floats]:
-    """Return each class's rows in each bin, and its weighted rows if that bin is the heaviest."""
-    counts = np.reshape([rows.estimate_count() for rows in inputs.class_rows], (CLASS_COUNT, -1))
-    bins = np.arange(WEIGHT_BIN_COUNT)
-    ratios = np.tril(2.0 ** (bins - bins[:, None]))
-    # Light rows hide a heavy one only by their variance, so the smallest ratios count squared.
-    return counts, counts @ np.minimum(ratios, 4 * ratios**2)
 
 
 async def compare_class_counts(engine: Engine[T], summed_terms: T) -> T:

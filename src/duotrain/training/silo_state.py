@@ -133,7 +133,7 @@ class SiloState:
         self.weight_totals: WeightTotals | None = None
         """Of all banks. None before the setup, and without `data.weight`."""
         self.class_comparison: ClassComparison | None = None
-        """The setup's, or in a stored run that of `compare_own_counts`. Until then it is None."""
+        """None before the setup, and if that compares no class counts."""
         self.metrics: dict[str, float] = {}
 
     def create_layout(
@@ -220,7 +220,7 @@ class SiloState:
         With `is_replay`, `released` is recomputed from files that may have been converted.
         """
         job = self._model.job
-        self.class_comparison = decode_class_comparison(job, released) or self.class_comparison
+        self.class_comparison = decode_class_comparison(job, released)
         self.weight_totals = decode_weight_totals(job, released)
         if self.weight_totals is not None:
             self.weight_totals.check_mean(job)

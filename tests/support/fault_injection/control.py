@@ -87,10 +87,16 @@ class Control:
         return False
 
     def set_release_minimums(
-        self, step_count: int = 0, row_count: int = 0, class_row_count: int = 0
+        self,
+        step_count: int = 0,
+        row_count: int = 0,
+        class_row_count: int = 0,
+        rows_per_input: int = 4,
     ) -> None:
         """Let nodes that start from now on release a small private model without consent."""
-        self.minimums_path.write_text(f"{step_count} {row_count} {class_row_count}")
+        self.minimums_path.write_text(
+            f"{step_count} {row_count} {class_row_count} {rows_per_input}"
+        )
 
     def allow_steps_option(self) -> None:
         """Let --steps release a private model without `run.release_step`, as in a stored run."""

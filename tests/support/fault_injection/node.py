@@ -33,7 +33,7 @@ def run_node(control_directory: str, run_directory: str, bug_name: str, *argumen
     if control.minimums_path.exists():
         from duotrain.training import release_bound
 
-        names = "MIN_STEP_COUNT", "MIN_ROW_COUNT", "MIN_CLASS_ROW_COUNT"
+        names = "MIN_STEP_COUNT", "MIN_ROW_COUNT", "MIN_CLASS_ROW_COUNT", "_ROWS_PER_INPUT"
         for name, text in zip(names, control.minimums_path.read_text().split(), strict=True):
             setattr(release_bound, name, int(text))
         release_bound.MAX_ROW_UPDATE = float("inf")  # It also depends on the batch size.
