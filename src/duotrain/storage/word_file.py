@@ -26,8 +26,12 @@ class WordFile:
         content = words.view(np.uint8).data
         with translate_os_errors(self._directory):
             self._file.seek(WORD_BYTES * self.word_count)
-            while content:
-                content = content[self._file.write(content) :]
+            try:
+                while content:
+                    content = content[self._file.write(content) :]
+            except OSError:
+                self._file.truncate(WORD_BYTES * self.word_count)  # Frees the partial write.
+                raise
         self.word_count += len(words)
 
     def read_span(self, span: slice) -> Words:

@@ -1,23 +1,27 @@
 """An append-only sequence of words, for values per row that may exceed the memory."""
 
 import logging
+import shutil
 from collections.abc import Iterator
 from pathlib import Path
 
 import numpy as np
 
-from duotrain.errors import StorageError
+from duotrain.errors import DiskFullError, StorageError
 from duotrain.ring.types import WORD_BYTES, Words
+from duotrain.storage.state_directory import translate_os_errors
 from duotrain.storage.word_file import WordFile
 
 BLOCK_WORD_COUNT = 2**19
+MIN_FREE_BYTES = 2**28
+"""The disk space that a spool leaves to files that have no fallback in memory."""
 
 
 class WordSpool:
     """Moves each complete block of its words to a `WordFile` in `directory`.
 
-    While that fails, as on a full disk, the words stay in memory. Only one thread may use it at a
-    time.
+    While that fails or would leave less than MIN_FREE_BYTES, the words stay in memory. Only one
+    thread may use it at a time.
     """
 
     def __init__(self, directory: Path, row_width: int = 1) -> None:
@@ -58,5 +62,9 @@ class WordSpool:
     def _write_blocks(self) -> None:
         self._file, size = self._file or WordFile(self._directory), WORD_BYTES * BLOCK_WORD_COUNT
         while len(self._pending) >= size:
+            with translate_os_errors(self._directory):
+                usage = shutil.disk_usage(self._directory)
+            if usage.total and usage.free - size < MIN_FREE_BYTES:  # FUSE may report no size.
+                raise DiskFullError(f"the disk of {self._directory} is nearly full")
             self._file.append_words(np.frombuffer(self._pending[:size], np.int64))
             del self._pending[:size]

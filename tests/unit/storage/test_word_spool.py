@@ -2,7 +2,9 @@
 
 import errno
 import re
+import shutil
 import tempfile
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -61,12 +63,23 @@ def test_words_stay_in_memory_while_the_disk_is_full(tmp_path, monkeypatch, capl
     assert file.seek(0, 2) == 50 * 8
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the file grows until ENOSPC")
 def test_spool_leaves_free_space_on_a_nearly_full_disk(tmp_path, monkeypatch):
     file, free_bytes = limit_file_size(tmp_path, monkeypatch)
     disk_bytes, spool = free_bytes[0], WordSpool(tmp_path)
     spool.append_words(np.arange(45))
     assert file.seek(0, 2) < disk_bytes
+
+
+def test_spool_leaves_min_free_bytes_to_other_files(tmp_path, monkeypatch):
+    file, free_bytes = limit_file_size(tmp_path, monkeypatch)
+    free_bytes[0] = word_spool.MIN_FREE_BYTES + 200
+    monkeypatch.setattr(
+        shutil, "disk_usage", lambda _: SimpleNamespace(total=2**40, free=free_bytes[0])
+    )
+    spool, rows = WordSpool(tmp_path), np.arange(45).reshape(-1, 1)
+    spool.append_words(rows)
+    assert file.seek(0, 2) == 20 * 8
+    check_content(spool, rows)
 
 
 @pytest.mark.parametrize("fault", ["read_error", "truncation"])
