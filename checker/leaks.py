@@ -35,7 +35,7 @@ BINARY_FILE = re.compile(
 SILO_FILE = re.compile(
     r"(head|snapshot-\d+|table-digest|finished|deferred-plans|owner)\.v1|state\.lock|cache"
     r"|(profile|result|bank-metrics)\.json|(release|own-metrics|orchestrator-vote|helper-vote)\.v1"
-    r"|continuation\.safetensors|unmasked-plan\.v1"
+    r"|continuation\.safetensors|(unmasked-plan|comparison)\.v1"
     r"|model(-before-rewind(-\d+){1,2})?\.safetensors|validation(-before-rewind)?\.jsonl"
 )
 

@@ -99,7 +99,6 @@ def test_finished_nodes_exit_when_restarted_alone(workspace):
             wait_for_exits(run, *names)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the comparison needs the setup")
 def test_finished_silo_rebuilds_its_profile_without_the_servers(workspace):
     with start_run(workspace) as run:
         finish_run(run)

@@ -134,6 +134,10 @@ def test_profile_of_another_run_is_omitted_and_refused_files_do_not_replace_it(t
     shutil.copy(other.run_directory / "bank-000" / "profile.json", directory)
     check_omitted_profile()
     check_own_profile()
+    assert (directory / "profile.json").read_bytes() == profile
+    for name in ("profile.json", "comparison.v1"):
+        shutil.copy(other.run_directory / "bank-000" / name, directory)
+    check_own_profile()
     assert "lacks the comparison" in create_report(directory)
 
 

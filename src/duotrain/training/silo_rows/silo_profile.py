@@ -150,9 +150,11 @@ def iterate_profile_lines(profile: SiloProfile, *, has_cell_values: bool) -> Ite
             yield f"{prefix}rows: {format_label_counts(table)}"
 
 
-def restore_baseline(profile: SiloProfile, state_directory: Path) -> SiloProfile:
-    """Return the stored profile, which may have a baseline, if it is of the same files and run."""
-    stored = read_silo_profile(state_directory)
+def restore_baseline(
+    profile: SiloProfile, state_directory: Path, stored: SiloProfile | None = None
+) -> SiloProfile:
+    """Return `stored`, or else profile.json, if it is of the same files and run as `profile`."""
+    stored = stored or read_silo_profile(state_directory)
     if stored is None or stored.get_tables() != profile.get_tables():
         return profile
     with contextlib.suppress(StorageError):
