@@ -1,6 +1,6 @@
 # Failover and recovery can exceed their time limits
 
-**Status.** Open, except for the empty server after 200,000 steps, which [the backfill](../backfill.md) fixed, and the healed partition.
+**Status.** Open, except for the empty server after 200,000 steps, which [the backfill](../backfill.md) fixed, the healed partition and the busy loop.
 
 **Found by.** The promise checker, on separate machines.
 
@@ -22,9 +22,7 @@ A stall timeout of 0.4 s for a bank with a ready standby cut the gap after a sil
 1.6 s on one machine. It was reverted: a 2 s partition then causes an abort, and the banks of one partition cause two, which
 `tests/simulation/test_pauses.py` forbids. A link that is silent for 2 s cannot be both tolerated and replaced within 2 s.
 
-A shorter limit for a busy loop would gain nothing. A bank in one is replaced or deferred because it answers no ping, with a
-measured gap of 0.2 s. Otherwise the run needs that process, and closing its connections does not restart it. Only an exit
-would, and that would also end a long computation in every retry.
+A [busy loop](busy-loop-never-restarted.md) now loses its connections after a minute, and its process later exits.
 
 The rest was not attempted.
 
@@ -37,4 +35,3 @@ So are these:
 
 - `tests/simulation/test_server_faults.py::test_empty_coordinator_recovers_within_2_seconds_on_loaded_machines` models
   the load as 10 ms per event loop iteration. A step then takes 0.61 s, and the recovery 2.56 s.
-- `tests/unit/net/test_heartbeats.py::test_busy_loop_loses_its_connections_within_a_minute`.

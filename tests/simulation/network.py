@@ -5,6 +5,7 @@ import functools
 import math
 from collections import defaultdict, deque
 from random import Random
+from types import SimpleNamespace
 
 import msgspec
 import numpy as np
@@ -87,6 +88,7 @@ class SimulatedEndpoint:
         self.run_table = consortium.run
         self.other_table_names = set()
         self.is_closed = False
+        self.heartbeats = SimpleNamespace()
         self.link, self.bulk_queue = AccessLink(), BulkQueue()
         if is_remote(consortium):
             rates = (network.random.choice([SLOW_BYTES_PER_SECOND, math.inf]) for _ in range(2))

@@ -38,10 +38,13 @@ class HeartbeatMonitor:
     def __init__(self) -> None:
         self.streams: dict[TlsStream, _Activity] = {}
         self.send_thread = SendThread(self._cover_missed_ticks)
+        self.on_infinite_loop: Callable[[], None] | None = None
+        """Called in `send_thread` once a computation has exceeded MAX_BUSY_SECONDS."""
         self._timer: asyncio.TimerHandle | None = None
         self._tick_count = 0
         self._covered_tick_count = 0
-        self._blocked_seconds = 0.0
+        self._busy_seconds = 0.0
+        self._busy_limit_seconds = liveness.MIN_BUSY_SECONDS
         self._cpu_seconds = 0.0
 
     def add_stream(self, stream: TlsStream) -> None:
@@ -93,13 +96,20 @@ class HeartbeatMonitor:
         self._covered_tick_count += tick_count
         missed_count = round(liveness.BUSY_CHECK_SECONDS / liveness.TICK_SECONDS) - tick_count
         is_blocked = tick_count == 0 and bool(self.streams)
-        self._blocked_seconds = is_blocked * (self._blocked_seconds + liveness.BUSY_CHECK_SECONDS)
         previous_seconds = self._cpu_seconds
         self._cpu_seconds = time.process_time() - time.thread_time()
         cpu_fraction = (self._cpu_seconds - previous_seconds) / liveness.BUSY_CHECK_SECONDS
         is_busy = not is_blocked or cpu_fraction >= liveness.MIN_BUSY_CPU_FRACTION
+        if not is_blocked:  # A computation that has ended recurs when its attempt is retried.
+            self._busy_limit_seconds = max(self._busy_limit_seconds, 2 * self._busy_seconds)
+        self._busy_seconds = is_blocked * (
+            self._busy_seconds + is_busy * liveness.BUSY_CHECK_SECONDS
+        )
+        if self._busy_seconds > liveness.MAX_BUSY_SECONDS:
+            if self.on_infinite_loop:
+                self.on_infinite_loop()
         # An idle loop can miss one tick, because each timer starts when the previous one has run.
-        if missed_count > 1 and is_busy and self._blocked_seconds <= liveness.MAX_BUSY_SECONDS:
+        elif missed_count > 1 and is_busy and self._busy_seconds <= self._busy_limit_seconds:
             self._send_missed_heartbeats(missed_count)
 
     def _send_missed_heartbeats(self, missed_count: int) -> None:

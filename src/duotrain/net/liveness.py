@@ -37,6 +37,8 @@ BUSY_CHECK_SECONDS = 1.0
 """The interval at which a thread takes over the heartbeats of an event loop that computes."""
 MIN_BUSY_CPU_FRACTION = 0.01
 """A process whose event loop is blocked and that uses less CPU time is hung, not busy."""
+MIN_BUSY_SECONDS = 60.0
+"""The heartbeats of a blocked event loop end after this, or after twice its longest computation."""
 MAX_BUSY_SECONDS = 600.0
 """A computation that blocks the event loop for longer counts as an infinite loop."""
 
@@ -74,7 +76,9 @@ def check_limits() -> None:
         ),
         "a heartbeat must be overdue only after its interval": HEARTBEAT_TICKS < OVERDUE_TICKS,
         "a busy check must span several ticks": BUSY_CHECK_SECONDS >= 4 * TICK_SECONDS,
-        "a busy process must get longer than a hung one": timeout_seconds < MAX_BUSY_SECONDS,
+        "a busy process must get longer than a hung one": (
+            timeout_seconds < MIN_BUSY_SECONDS < MAX_BUSY_SECONDS
+        ),
     }
     for description, is_satisfied in relations.items():
         if not is_satisfied:

@@ -18,7 +18,7 @@ from duotrain.ring.types import WORD_BYTES, Words
 from duotrain.runtime.certificate_reload import watch_certificates
 from duotrain.runtime.options import NodeOptions
 from duotrain.runtime.ping_detector import PingDetector
-from duotrain.system.internal_errors import install_error_handlers
+from duotrain.system.internal_errors import exit_infinite_loop, install_error_handlers
 
 QUEUED_TABLE_COPY_COUNT = 5
 """A checkpoint has up to four copies of the sparse tables, and an export after it has one."""
@@ -55,6 +55,7 @@ async def open_endpoint(
         fingerprint,
         worker_index,
     )
+    endpoint.heartbeats.on_infinite_loop = exit_infinite_loop
     sparse_bytes = WORD_BYTES * options.job.data.sparse_parameter_count
     endpoint.extra_queued_bytes = QUEUED_TABLE_COPY_COUNT * sparse_bytes
     endpoint.link.limit_upload_rate(options.max_upload_mbit * BYTES_PER_MBIT)

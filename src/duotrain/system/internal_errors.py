@@ -14,9 +14,15 @@ from duotrain.system.exit_status import (
     EXIT_TRANSIENT_FAILURE,
     is_transient_error,
 )
+from duotrain.system.queued_streams import drain_standard_error
 
 if TYPE_CHECKING:
     import asyncio
+
+INFINITE_LOOP_MESSAGE = (
+    "one computation has blocked the event loop for 10 minutes, which counts as an infinite loop; "
+    "restart this node, and check any `torch` layer of the job"
+)
 
 
 def get_first_error(error: BaseException) -> BaseException:
@@ -75,6 +81,14 @@ def _handle_loop_error(loop: "asyncio.AbstractEventLoop", context: dict[str, Any
     log_internal_error(error)
     if "handle" in context:
         sys.exit(EXIT_INTERNAL_ERROR)
+
+
+def exit_infinite_loop() -> None:
+    """End the process from any thread, so that a supervisor restarts it."""
+    with contextlib.suppress(OSError):
+        print(ERROR_PREFIX + INFINITE_LOOP_MESSAGE, file=sys.stderr)
+    drain_standard_error()
+    os._exit(EXIT_INTERNAL_ERROR)
 
 
 def install_error_handlers(loop: "asyncio.AbstractEventLoop") -> None:

@@ -4,7 +4,9 @@ import os
 
 import pytest
 
+from duotrain.launcher.supervisor import LOG_FILE
 from duotrain.monitoring.status_files import EVENTS_FILE, read_json_lines
+from duotrain.system.internal_errors import INFINITE_LOOP_MESSAGE
 from support.cluster_harness import create_workspace
 from support.fault_injection.runner import start_run
 
@@ -51,6 +53,16 @@ def test_native_computation_that_holds_the_gil_keeps_its_connections(tmp_path, m
     ]
     statement = f"\n{' ' * 12}".join(lines)
     test_only_a_process_that_uses_no_cpu_time_times_out(tmp_path, monkeypatch, statement, False)
+
+
+def test_process_in_an_infinite_loop_exits_and_is_restarted(tmp_path, monkeypatch):
+    statement = "liveness.MAX_BUSY_SECONDS, deadline = 3, float('inf')"
+    (tmp_path / "sitecustomize.py").write_text(STARTUP_CODE.format(statement=statement))
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=os.pathsep)
+    workspace = create_workspace(tmp_path / "run", job={"training": {"steps": 3}})
+    assert workspace.run_cluster()["model_digest"] == workspace.compute_reference_digest()
+    logs = workspace.run_directory.rglob(LOG_FILE)
+    assert any(INFINITE_LOOP_MESSAGE in path.read_text() for path in logs)
 
 
 REPEATED_COMPUTATION_CODE = """

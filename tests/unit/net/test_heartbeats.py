@@ -2,6 +2,7 @@
 
 import time
 from types import SimpleNamespace
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -128,24 +129,28 @@ async def test_thread_sends_heartbeats_while_the_event_loop_computes(network, mo
     assert (await server.receive())[0] == Tensor(1)
 
 
-async def list_heartbeat_times(network, monkeypatch, cpu_fraction):
-    """Each iteration is one second in which the event loop is blocked."""
+async def list_heartbeat_times(
+    network, monkeypatch, cpu_fraction, tick_seconds=None, on_infinite_loop=None
+):
+    """Each iteration is one second. The event loop runs only in the second `tick_seconds`."""
     client, _ = await network.create_pair()
     for endpoint in network.endpoints.values():
         endpoint.heartbeats.send_thread.stop()
     monkeypatch.setattr(liveness, "TICK_SECONDS", 1 / TICKS_PER_SECOND)
-    heartbeat_times = [0]
+    heartbeat_times, monitor = [0], network.endpoints["bank"].heartbeats
+    monitor.on_infinite_loop = on_infinite_loop
     for seconds in range(1, 700):
         clock = SimpleNamespace(process_time=(seconds * cpu_fraction).__float__, thread_time=float)
         monkeypatch.setattr(heartbeats, "time", clock)
         previous_bytes = client.bytes_sent
-        network.endpoints["bank"].heartbeats._cover_missed_ticks()
+        monitor._tick_count += seconds == tick_seconds
+        monitor._cover_missed_ticks()
         heartbeat_times += [seconds] * (client.bytes_sent > previous_bytes)
     return heartbeat_times
 
 
 @pytest.mark.parametrize(
-    ("cpu_fraction", "expected_seconds"), [(1, 600), (0.02, 600), (0.002, 0), (0, 0)]
+    ("cpu_fraction", "expected_seconds"), [(1, 60), (0.02, 60), (0.002, 0), (0, 0)]
 )
 @run_on_network
 async def test_heartbeats_of_a_hung_process_and_of_an_infinite_loop_end(
@@ -155,10 +160,28 @@ async def test_heartbeats_of_a_hung_process_and_of_an_infinite_loop_end(
     assert heartbeat_times == list(range(0, expected_seconds + 1, 2))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a long computation")
 @run_on_network
 async def test_busy_loop_loses_its_connections_within_a_minute(network, monkeypatch):
     assert max(await list_heartbeat_times(network, monkeypatch, cpu_fraction=1)) <= 60
+
+
+@run_on_network
+async def test_retry_of_a_long_computation_keeps_its_connections(network, monkeypatch):
+    """The event loop runs only in second 101, so the second computation gets 200 s."""
+    heartbeat_times = await list_heartbeat_times(network, monkeypatch, 1, tick_seconds=101)
+    assert heartbeat_times[:31] == list(range(0, 61, 2))
+    assert heartbeat_times[31:] == list(range(103, 302, 2))
+
+
+@pytest.mark.parametrize(("cpu_fraction", "expected_count"), [(1, 99), (0, 0)])
+@run_on_network
+async def test_only_a_computation_of_over_ten_minutes_is_an_infinite_loop(
+    network, monkeypatch, cpu_fraction, expected_count
+):
+    """A process that waits for a disk may recover without a restart."""
+    handler = mock.Mock()
+    await list_heartbeat_times(network, monkeypatch, cpu_fraction, on_infinite_loop=handler)
+    assert handler.call_count == expected_count
 
 
 @pytest.mark.parametrize(
