@@ -17,6 +17,11 @@ that replica, and on an empty chain replica 0 decided for its bank. Its tests pa
 of every bank lost their disks, training began again from step 0 while other replicas remembered the lost steps. The
 promise is that this halts, so it was reverted: a halt with a remedy costs less than a rollback.
 
+A narrower rule was then run: refuse the replica only if the chain has another setup record and another replica of its bank is connected.
+`test_earlier_runs_replica_with_the_same_run_id_does_not_halt_the_run` passed. But `test_late_spare_replica_that_alone_survived_halts_until_every_party_approves`
+failed: the only replica that remembered 4 lost steps was refused, and the run never halted. The two tests give the servers the same
+input, a chain from step 0 and a head under another setup record with the same job, data and run ID. So any rule that passes the first hides the loss in the second.
+
 **Cost.** None.
 
 **Test.** `tests/cluster/admission/test_other_runs.py`
