@@ -13,8 +13,11 @@ A coordinator writes `pending-nodes.v1` in a thread during training.
 
 The thread of the head's periodic fsync was not reused: a blocked one must [not block a validation](validation-blocked-by-fsync.md).
 
-**What stays in an event loop.** A node's start, before its first connection, and a server process's record of the run's end, once every bank has its model.
+A later change moved the rest of a fault-free run to threads: opening the state directory, the chain and the head, closing the head, and each server process's record of the run's end.
+A server process still acknowledges the end only after that write.
+
+**What stays in an event loop.** A restarted node fsyncs the small state files that it reads, before its first connection. So does a coordinator that changes its role, if it has such files.
 
 **Cost.** One hand-over to a thread per checkpoint, validation and export. A step has none.
 
-**Test.** `test_no_event_loop_calls_fsync_while_the_run_needs_its_node` in `tests/cluster/storage/test_blocked_silo_disk.py`.
+**Test.** `test_no_event_loop_calls_fsync_at_the_start_or_the_end_of_a_run` in `tests/cluster/storage/test_blocked_silo_disk.py`.

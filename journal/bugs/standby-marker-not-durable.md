@@ -7,7 +7,7 @@
 **Cause.** The directory was not synchronized.
 
 **Fix.** It is, after each change of the marker. A node does that in a thread, and does not wait for it. The first version called fsync in the event loop, which
-`test_no_event_loop_calls_fsync_while_the_run_needs_its_node` detected.
+`test_no_event_loop_calls_fsync_at_the_start_or_the_end_of_a_run` detected.
 
 **Cost.** One fsync per change of role.
 

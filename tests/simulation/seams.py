@@ -12,10 +12,12 @@ from unittest import mock
 
 from duotrain.commit.fingerprints import SeedFingerprintLog
 from duotrain.commit.silo_head import SiloHeadStore
+from duotrain.coordinator import process as coordinator_process
 from duotrain.coordinator.load_balancer import WorkerBalancer
 from duotrain.coordinator.orchestration.proposals import ProposalBuilder
 from duotrain.coordinator.shutdown import Shutdown
 from duotrain.coordinator.silos.record_stream import SiloLink
+from duotrain.silo import process as silo_process
 from duotrain.silo.sums.released_sums import MaskedSum
 from duotrain.system import concurrency, internal_errors
 from duotrain.training.silo_rows import silo_data
@@ -132,6 +134,10 @@ def install_seams(world):
         is_due = builder._is_remote and next(attempt_numbers) % 7 % 2 == 0
         return is_due and builder._context.model.may_reveal_directly(kind)
 
+    async def call_without_thread(function):
+        """A node has no connection yet. A thread's delay would change the recorded schedules."""
+        return function()
+
     def record_key_event(kind, *fields):
         if (process := get_current_process()) and process.is_alive:
             world.checker.keys.add_event(process.node.party_name, kind, *fields)
@@ -168,6 +174,8 @@ def install_seams(world):
         _observe_method(SiloState, "prepare_step", observe_early_sum),
         _observe_method(SiloState, "load_checkpoint", count_event("silo state loaded")),
         _observe_method(SiloHeadStore, "resume_after", count_event("silo resumed from a snapshot")),
+        (coordinator_process, "run_to_completion", call_without_thread),
+        (silo_process, "run_to_completion", call_without_thread),
         (internal_errors, "describe_internal_error", _report_error),
         # The order of a set of links must not depend on memory addresses.
         (SiloLink, "__hash__", lambda self: vars(self).setdefault("number", next(numbers))),

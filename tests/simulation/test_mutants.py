@@ -37,8 +37,8 @@ def test_mutant_whose_text_is_missing_fails():
 @pytest.mark.parametrize("has_mutant", [False, True])
 def test_worker_repeats_a_lost_acknowledgement_of_the_end(has_mutant):
     """The mutant exits right after sending it. Few random schedules lose exactly that message."""
-    function_name = "worker.process:Worker._handle_coordinator_message"
-    edit = Edit(function_name, "self._has_ended.set()", "self._result.set_result(None)")
+    function_name = "worker.process:Worker._acknowledge_ends"
+    edit = Edit(function_name, "connection.send(message)", "connection.send(message); return")
     with apply_mutant(Mutant("", [edit] * has_mutant)), start_run(step_count=2) as run:
 
         def drop_acknowledgement(process, point):

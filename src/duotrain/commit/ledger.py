@@ -75,8 +75,8 @@ def _translate_disk_full_error() -> Iterator[None]:
 class Ledger:
     """One server's chain. Its readers see only confirmed records, which both servers hold.
 
-    Create it on the running event loop. `on_recovery(action, detail)` is called on that loop for
-    each repair, such as copied records or a corrupt file that was set aside.
+    Create it on the running event loop, or pass `loop`. `on_recovery(action, detail)` is called on
+    that loop for each repair, such as copied records or a corrupt file that was set aside.
     """
 
     def __init__(
@@ -88,12 +88,13 @@ class Ledger:
         on_recovery: RecoveryCallback = lambda action, detail: None,
         open_disk: Callable[[Path], ServerDisk] = ServerDisk,
         run: RunTable = DEFAULT_RUN_TABLE,
+        loop: asyncio.AbstractEventLoop | None = None,
     ) -> None:
         self.run = run
         self.mirror: Mirror | None = None
         """The standby of this server, if it has one."""
         self._description = f"The chain for {state_directory}"
-        self._loop = asyncio.get_running_loop()
+        self._loop = loop or asyncio.get_running_loop()
         self._job_hash = job_hash
         self._storage_key = storage_key
         self._is_orchestrator = server_index == 0

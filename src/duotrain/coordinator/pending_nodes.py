@@ -23,13 +23,7 @@ class PendingNodes:
         """None after a full disk, so that the next call writes again."""
         self._pool = create_thread_pool(1, "pending-nodes")
 
-    def store_changes(self) -> None:
-        if self.keys != self._stored_keys:
-            self._stored_keys = set(self.keys)
-            self._write_keys(sorted(self.keys))
-
     async def store_changes_in_thread(self) -> None:
-        """Like `store_changes`, for a run that is still training."""
         if self.keys != self._stored_keys:
             self._stored_keys, loop = set(self.keys), asyncio.get_running_loop()
             await asyncio.shield(

@@ -50,7 +50,7 @@ from duotrain.runtime.links import ExclusiveLink, open_endpoint
 from duotrain.runtime.mailbox import Mailboxes
 from duotrain.runtime.module_record import check_module_record
 from duotrain.runtime.options import NodeOptions
-from duotrain.system.concurrency import Notifier, run_first
+from duotrain.system.concurrency import Notifier, run_first, run_to_completion
 from duotrain.training.model import SplitModel
 from duotrain.training.schedule import describe_last_model
 
@@ -65,7 +65,7 @@ async def run_coordinator(options: NodeOptions, server_index: int, monitor: Moni
             return await _run_on_ledger(options, server_index, monitor)
         except ObsoleteChainError as error:
             disk = ServerDisk(options.state_directory, is_locked=True)
-            await retry_while_disk_is_full(monitor, disk.quarantine_chain)
+            await retry_while_disk_is_full(monitor, disk.quarantine_chain, run_to_completion)
             monitor.record_event("recovery", action="set_aside_chain", detail=str(error))
 
 
@@ -76,12 +76,17 @@ async def _run_on_ledger(options: NodeOptions, server_index: int, monitor: Monit
     model, job_hash = options.create_model(), get_job_hash(options.job)
     state_directory, storage_key = options.state_directory, options.identity.storage_key
     open_disk, run = functools.partial(ServerDisk, is_locked=True), options.consortium.run
-    ledger = await retry_while_disk_is_full(
-        monitor,
-        lambda: Ledger(
-            state_directory, job_hash, storage_key, server_index, record_recovery, open_disk, run
-        ),
+    arguments = (
+        state_directory,
+        job_hash,
+        storage_key,
+        server_index,
+        record_recovery,
+        open_disk,
+        run,
     )
+    open_ledger = functools.partial(Ledger, *arguments, loop=asyncio.get_running_loop())
+    ledger = await retry_while_disk_is_full(monitor, open_ledger, run_to_completion)
     with contextlib.closing(ledger):
         check_module_record(state_directory, options.job, ledger)
         limit_reported_step(monitor, ledger)

@@ -229,7 +229,7 @@ class PeerSession:
                 context, self._inbox, options, node.peer, node.attempt_failures
             )
             run_end = await orchestrator.run()
-            node.shutdown.record_end(run_end)
+            await node.shutdown.record_end(run_end)
         else:
             helper = Helper(context, self._inbox, options, node.peer, node.attempt_failures)
-            node.shutdown.record_end(await helper.run())
+            await node.shutdown.record_end(await helper.run())

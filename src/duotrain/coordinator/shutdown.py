@@ -93,12 +93,13 @@ class Shutdown:
     def find_run_end(self) -> messages.RunEnded | None:
         return self._run_end if self.has_ended else None
 
-    def record_end(self, run_end: messages.RunEnded) -> None:
+    async def record_end(self, run_end: messages.RunEnded) -> None:
         """Only the orchestrator can tell from its arguments whether a stopped run resumes."""
         self._update_pending_nodes()
-        self._pending.store_changes()
+        await self._pending.store_changes_in_thread()
         if run_end.is_final or self._is_orchestrator:
-            self._file.store(run_end)
+            self._file.run_end = run_end
+            await self._file.write_in_thread()
         self._run_end = run_end
         self._changes.notify()
 
@@ -120,7 +121,7 @@ class Shutdown:
             is_last_step = message.step == job.training.steps or job.validation.early_stopping
             if not (message.is_final and is_last_step):  # The helper stores no other end.
                 raise ProtocolViolation("the helper ended the run before the job's last step")
-            self.record_end(message)
+            self._run_end = self._file.run_end = message  # `_track_nodes` writes the file.
         if self._is_orchestrator or isinstance(message, messages.Finish):
             self._has_peer_message, self._may_need_votes = True, False
             self._changes.notify()
@@ -212,12 +213,13 @@ class Shutdown:
             self._report_status(),
         )
         self._update_pending_nodes()
-        self._pending.store_changes()
+        await self._pending.store_changes_in_thread()
         if names := sorted(self._expired_names.intersection(self._get_awaited_names())):
             detail = f"no acknowledgement of the run's end from {', '.join(names)}"
             self._monitor.record_event("recovery", action="stop_waiting", detail=detail)
         if self._is_orchestrator:
             self._peer.send(messages.Finish())
+        await self._file.wait_until_written(self._monitor)
 
     async def _restore_suspended_end(self) -> None:
         """Run until cancelled. The stored end applies again once some silo or worker has been
@@ -252,6 +254,7 @@ class Shutdown:
                 self._changes.notify()
             self._update_pending_nodes()
             await self._pending.store_changes_in_thread()
+            await self._file.write_in_thread()
             await asyncio.sleep(POLL_SECONDS)
 
     def _update_pending_nodes(self) -> None:

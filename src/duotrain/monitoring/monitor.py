@@ -35,6 +35,7 @@ from duotrain.storage.atomic_file import (
     sync_ancestors,
 )
 from duotrain.storage.state_directory import DirectoryLock, translate_os_errors
+from duotrain.system.concurrency import run_in_daemon_thread
 from duotrain.system.exit_status import is_transient_error
 from duotrain.system.internal_errors import describe_resource_error
 
@@ -183,11 +184,14 @@ class Monitor:
     def head_index(self) -> int:
         return self._progress.head_index
 
+    def _create_state_directory(self) -> None:
+        with translate_os_errors(self.state_directory):
+            create_directory(self.state_directory, PRIVATE_DIRECTORY_MODE)
+            sync_ancestors(self.state_directory)  # Another process may have created it.
+
     async def __aenter__(self) -> Self:
+        await run_in_daemon_thread(self._create_state_directory)
         with contextlib.ExitStack() as resources:
-            with translate_os_errors(self.state_directory):
-                create_directory(self.state_directory, PRIVATE_DIRECTORY_MODE)
-                sync_ancestors(self.state_directory)  # Another process may have created it.
             resources.callback(DirectoryLock(self.state_directory).release)
             remove_abandoned_files(self.state_directory)
             if previous_status := read_node_status(self.state_directory):

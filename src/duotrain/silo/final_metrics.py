@@ -31,6 +31,7 @@ async def store_final_metrics(
 ) -> None:
     """Call once the run has ended. `report_progress` runs periodically until the scoring ends."""
     await node.files.wait_until_idle()
+    await node.follower.outputs.end_file.wait_until_written(node.monitor)
     job, directory = node.model.job, node.options.state_directory
     validations, head = node.follower.validations, node.follower.heads.head
     # Without a validation of the last step, the rows may fail the range checks.

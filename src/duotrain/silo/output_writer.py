@@ -54,7 +54,7 @@ class OutputWriter:
         self._exported_server_size = model.export_row_count * model.server.layout.size
         self._summaries: dict[int, Words] = {}  # By record index.
         state_directory, consortium = options.state_directory, options.consortium
-        self._end_file = RunEndFile(
+        self.end_file = RunEndFile(
             state_directory, consortium.run.bind_job_hash(get_job_hash(model.job))
         )
         self.export_hash = self._find_final_export_hash()
@@ -64,7 +64,7 @@ class OutputWriter:
         self._needs_replay = lacks_validations or releases.has_unconfirmed_categories()
 
     def _find_final_export_hash(self) -> bytes:
-        run_end, head = self._end_file.run_end, self._heads.head
+        run_end, head = self.end_file.run_end, self._heads.head
         if run_end is None or head is None or self._heads.is_rewinding:
             return b""
         is_head = head.record_hash == run_end.record_hash
@@ -114,7 +114,7 @@ class OutputWriter:
         if record.index - (applied.index if applied else -1) in (0, 1):
             self.export_hash = record_hash
             if record.step == self._model.job.training.steps or self._state.has_stopped:
-                self._end_file.store(messages.RunEnded(record_hash, record.step, is_final=True))
+                self.end_file.store(messages.RunEnded(record_hash, record.step, is_final=True))
 
     def _write_files(self, export: DeliveredExport) -> None:
         """An export of release 0.1.0 lacks the silo weights, so it needs this silo's own."""
@@ -136,8 +136,8 @@ class OutputWriter:
             metrics = {} if summary is None else compute_metrics(self._model.job, summary)
             self.export_hash = b""
             record_hash = compute_record_hash(record)
-            if (run_end := self._end_file.run_end) and run_end.record_hash != record_hash:
-                self._end_file.remove()
+            if (run_end := self.end_file.run_end) and run_end.record_hash != record_hash:
+                self.end_file.remove()
             if self._model.job.training.trial:
                 if any(part.any() for part in iterate_parts(exported)):
                     raise ProtocolViolation("the export of a trial run has server weights")

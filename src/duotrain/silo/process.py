@@ -5,7 +5,6 @@ either coordinator's connection ends, it drops its attempts and reconnects to bo
 """
 
 import asyncio
-import contextlib
 import dataclasses
 import functools
 from collections.abc import Awaitable
@@ -53,6 +52,7 @@ from duotrain.system.concurrency import (
     Notifier,
     create_thread_pool,
     run_first,
+    run_to_completion,
 )
 from duotrain.system.exit_status import is_transient_error
 from duotrain.training.continued_runs.warm_start import check_output_directories
@@ -82,10 +82,9 @@ async def run_silo(
     )
     check_output_directories(options.job, [options.state_directory])
     open_disk = functools.partial(SiloDisk, is_locked=True)
-    heads = SiloHeadStore(
-        options.state_directory, get_job_hash(options.job), open_disk, options.consortium.run
-    )
-    with contextlib.closing(heads):
+    arguments = options.state_directory, get_job_hash(options.job), open_disk
+    heads = await run_to_completion(lambda: SiloHeadStore(*arguments, options.consortium.run))
+    try:
         async with open_endpoint(options, monitor) as endpoint:
 
             async def run_node(setup_version: int, is_fallback: bool) -> VersionChange | None:
@@ -98,6 +97,8 @@ async def run_silo(
                 return await silo.run(replica_index, is_fallback, setup_refusal)
 
             await run_with_setup_version(run_node)
+    finally:
+        await run_to_completion(heads.close)
 
 
 class Silo:
@@ -123,8 +124,6 @@ class Silo:
         self._plans = PlanHistory(
             options.state_directory, is_durable=False, get_setup_hash=lambda: heads.setup_hash
         )
-        if options.job.training.straggler_policy == "defer":
-            self._plans.create_file()
         self._sync_pool = create_thread_pool(1, "heads")
         self._file_pool = create_thread_pool(1, "files")
         checks = CheckOpener(model, monitor, self._broadcast, heads.get_run_id)
@@ -151,6 +150,8 @@ class Silo:
         options, follower, exit_gate = node.options, node.follower, node.exit_gate
         heads = follower.heads
         node.monitor.set_state("preparing")
+        if options.job.training.straggler_policy == "defer":
+            await run_to_completion(self._plans.create_file)
         if heads.head is None:  # Only the servers know whether the run has begun.
             setup_refusal = setup_refusal or self._minimums_refusal
         follower.state.model_refusal = setup_refusal or follower.state.model_refusal

@@ -130,6 +130,16 @@ async def run_in_daemon_thread(function: Callable[[], Result]) -> Result:
     return await asyncio.wrap_future(future)
 
 
+async def run_to_completion(function: Callable[[], Result]) -> Result:
+    """Like `run_in_daemon_thread`, but a cancellation takes effect once function has returned."""
+    task = asyncio.create_task(run_in_daemon_thread(function))
+    try:
+        return await asyncio.shield(task)
+    except asyncio.CancelledError:
+        await asyncio.wait([task])
+        raise
+
+
 def create_thread_pool(thread_count: int, name: str) -> concurrent.futures.ThreadPoolExecutor:
     """Return a pool whose threads already run, for work that a node submits during training.
 

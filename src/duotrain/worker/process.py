@@ -89,6 +89,10 @@ class Worker:
         end_key = options.consortium.run.bind_job_hash(get_job_hash(options.job))
         self._end_file = RunEndFile(options.state_directory, end_key)
         self._waiting = messages.Waiting([])
+        self._end_messages: asyncio.Queue[tuple[Connection | None, messages.RunEnded | None]] = (
+            asyncio.Queue()
+        )
+        """Those to acknowledge once `_end_file` is written. None only requests the write."""
         self._has_ended = asyncio.Event()
         if self._end_file.run_end is not None:
             self._has_ended.set()
@@ -105,7 +109,7 @@ class Worker:
             report_upload_progress(self._list_validating_silos),
         ]
         loops += [self._connect_to_worker(server, index) for index in range(self._index)]
-        loops.append(self._prober.run())
+        loops += [self._prober.run(), self._acknowledge_ends()]
         if not is_helper:
             helper = self._options.consortium.helper
             loops += [self._connect_to_worker(helper, index) for index in self._links.peers]
@@ -115,6 +119,7 @@ class Worker:
             await run_first(self._result, self._linger_after_end(), *loops, *finder.list_loops())
         finally:
             self._fail_attempts("the worker is stopping")
+        await self._end_file.wait_until_written(self._monitor)
 
     def _get_progress_count(self) -> int:
         """Queued attempts receive material although the running ones have stalled."""
@@ -125,6 +130,14 @@ class Worker:
     def _list_validating_silos(self) -> list[Connection]:
         kinds = {attempt.spec.kind for attempt, _ in self._attempts.values()}
         return list(self._links.silos) if "validation" in kinds else []
+
+    async def _acknowledge_ends(self) -> None:
+        """A later connection may be to a coordinator that has not ended the run."""
+        while True:
+            connection, message = await self._end_messages.get()
+            await self._end_file.write_in_thread()
+            if connection and message:
+                connection.send(message)
 
     async def _linger_after_end(self) -> None:
         """The coordinator awaits an acknowledgement, so a lost one is sent again."""
@@ -294,7 +307,9 @@ class Worker:
             case messages.Progress(committed_step, head_index):
                 self._monitor.record_commit(committed_step)
                 self._monitor.record_head(head_index)
-                self._end_file.remove()  # The coordinator's run has not ended.
+                if self._end_file.run_end is not None:  # The coordinator's run has not ended.
+                    self._end_file.run_end = None
+                    self._end_messages.put_nowait((None, None))
                 self._has_ended.clear()
             case messages.Waiting():
                 self._waiting = message
@@ -306,9 +321,9 @@ class Worker:
             case messages.RunEnded() if not self._result.done():
                 self._monitor.record_commit(message.step)
                 if message.is_final:
-                    self._end_file.store(message)
+                    self._end_file.run_end = message
                 self._has_ended.set()
-                self._coordinator.send(message)
+                self._end_messages.put_nowait((self._coordinator.connection, message))
             case messages.Finish(None) if not self._result.done():
                 self._result.set_result(None)
             case messages.Finish(reason) if not self._result.done():

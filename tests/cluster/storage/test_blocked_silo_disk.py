@@ -46,10 +46,9 @@ from duotrain.cli.main import run_command
 
 def observe_calls(real_function):
     def fsync(descriptor):
-        if asyncio._get_running_loop():
-            frames = (frame for frame in traceback.extract_stack() if "duotrain" in frame.filename)
-            with open(sys.argv[1], "a") as log:
-                print(*(frame.name for frame in frames), file=log)
+        names = [frame.name for frame in traceback.extract_stack() if "duotrain" in frame.filename]
+        with open(sys.argv[1], "a") as log:
+            print(" ".join(names) if asyncio._get_running_loop() else "thread", file=log)
         real_function(descriptor)
 
     return fsync
@@ -57,10 +56,6 @@ def observe_calls(real_function):
 os.fsync, os.fdatasync = observe_calls(os.fsync), observe_calls(os.fdatasync)
 sys.exit(run_command(sys.argv[2:]))
 """
-START_FUNCTIONS = {"__aenter__", "_run_on_ledger", "run_silo", "run_worker"}
-"""Their fsyncs precede the node's first connection, or follow its last."""
-END_FUNCTIONS = {"record_end", "adopt_outcome", "_handle_coordinator_message", "store_changes"}
-"""They store the end of the run at a server, once every bank has its model."""
 TRAINING = {
     "steps": 10**6,
     "checkpoint_interval": 10**6,
@@ -131,7 +126,8 @@ def test_blocked_fsync_of_the_head_does_not_block_a_validation(tmp_path):
 
 
 def list_event_loop_fsyncs(directory, silo_layers):
-    """Return the function names on the stack of each fsync call in an event loop of a whole run."""
+    """Return the function names on the stack of each fsync call in an event loop of a whole run,
+    and "thread" for the other calls."""
     job = {
         "data": {"validation_fraction": 0.2},
         "model": {"silo": silo_layers},
@@ -145,14 +141,7 @@ def list_event_loop_fsyncs(directory, silo_layers):
 
 
 @pytest.mark.parametrize("silo_layers", [[], [{"type": "linear", "out_features": 4}]], ids=len)
-def test_no_event_loop_calls_fsync_while_the_run_needs_its_node(tmp_path, silo_layers):
-    """A slow disk would stop the node's heartbeats, so that its peers close their connections."""
+def test_no_event_loop_calls_fsync_at_the_start_or_the_end_of_a_run(tmp_path, silo_layers):
+    """Nor in between. A slow disk would stop the node's heartbeats, and so end its connections."""
     stacks = list_event_loop_fsyncs(tmp_path, silo_layers)
-    allowed_names = START_FUNCTIONS | END_FUNCTIONS
-    assert stacks
-    assert [stack for stack in stacks if allowed_names.isdisjoint(stack.split())] == []
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see END_FUNCTIONS")
-def test_no_event_loop_calls_fsync_at_the_start_or_the_end_of_a_run(tmp_path):
-    assert not list_event_loop_fsyncs(tmp_path, silo_layers=[])
+    assert stacks == {"thread"}

@@ -1,11 +1,13 @@
 """The end of a run, and the end of a session, when messages and tasks arrive late."""
 
 import asyncio
+import concurrent.futures
 from unittest import mock
 
 import numpy as np
 import pytest
 
+from duotrain.coordinator import pending_nodes
 from duotrain.coordinator.attempt import ServerContext
 from duotrain.coordinator.helper import Helper
 from duotrain.coordinator.orchestrator import Orchestrator
@@ -13,6 +15,7 @@ from duotrain.coordinator.pending_nodes import PendingNodes
 from duotrain.coordinator.shutdown import Shutdown
 from duotrain.errors import DiskFullError
 from duotrain.protocol import messages
+from duotrain.runtime import disk_space, run_end
 from duotrain.runtime.run_end import RUN_END_FILE_NAME, RunEndFile
 from duotrain.storage.state_file import StateFile
 from duotrain.system.concurrency import Notifier
@@ -21,6 +24,22 @@ from support.node_harness import create_options
 
 HEAD_HASH = bytes(32)
 RUN_END = messages.RunEnded(HEAD_HASH, SMALL_JOB["training"]["steps"], is_final=True)
+
+
+@pytest.fixture(autouse=True)
+def write_without_threads(monkeypatch):
+    """`run_ready_tasks` then covers the writes of the state files."""
+
+    async def call_function(function):
+        return function()
+
+    def submit(function, *arguments):
+        future = concurrent.futures.Future()
+        future.set_result(function(*arguments))
+        return future
+
+    monkeypatch.setattr(run_end, "run_in_daemon_thread", call_function)
+    monkeypatch.setattr(pending_nodes, "create_thread_pool", lambda *_: mock.Mock(submit=submit))
 
 
 async def run_ready_tasks():
@@ -103,8 +122,8 @@ def test_pending_nodes_are_stored_once_the_disk_has_space(tmp_path):
     assert PendingNodes(tmp_path).keys == {("helper", 0)}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no node repeats the write")
-def test_run_end_is_stored_once_the_disk_has_space(tmp_path):
+def test_run_end_is_stored_once_the_disk_has_space(tmp_path, monkeypatch):
+    monkeypatch.setattr(disk_space, "DISK_RETRY_SECONDS", 0)
     options = create_options(tmp_path, "helper")
     ledger, workers = mock.Mock(head_hash=HEAD_HASH), mock.Mock(links=[], get_unfinished_names=list)
     ledger.head.kind, ledger.head.step = "export", RUN_END.step
@@ -113,8 +132,11 @@ def test_run_end_is_stored_once_the_disk_has_space(tmp_path):
         shutdown = Shutdown(options, 1, ledger, mock.Mock(), workers, Notifier(), mock.Mock())
         with mock.patch.object(StateFile, "overwrite_value", side_effect=DiskFullError("full")):
             shutdown.handle_peer_message(RUN_END)
-        shutdown.handle_peer_message(messages.Finish())
-        await shutdown.run()
+            shutdown.handle_peer_message(messages.Finish())
+            task = asyncio.create_task(shutdown.run())
+            await run_ready_tasks()
+            assert not task.done()
+        await task
 
     asyncio.run(end_run())
     assert (options.state_directory / RUN_END_FILE_NAME).exists()

@@ -129,8 +129,17 @@ class Failover:
         loops = self._run_roles(), self._run_links(), self._poll_link(), self._count_votes()
         try:
             await run_first(*loops, self._run_disk_probes())
+        except HaltError:
+            await self._write_end_file()
+            raise
         finally:
             self._ledger.close_session()
+        if isinstance(self._role, LogFollower):
+            await self._role.end_file.wait_until_written(self._monitor)
+
+    async def _write_end_file(self) -> None:
+        if isinstance(self._role, LogFollower):
+            await self._role.end_file.write_in_thread()
 
     async def _accept_connection(self, connection: Connection) -> None:
         match connection.hello:
@@ -412,6 +421,7 @@ class Failover:
         self._role.adopt_outcome(request.outcome)
         if isinstance(self._role, LogFollower) and request.head_hash == self._ledger.head_hash:
             await self._role.adopt_plan(request.final_plan)
+        await self._write_end_file()
 
     async def _join_term(self) -> None:
         self._terms.join_term()

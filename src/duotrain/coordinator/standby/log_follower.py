@@ -45,8 +45,8 @@ class LogFollower:
         self._monitor = monitor
         self._failed_checks = FailedCheckFile(options.state_directory, monitor, ledger.get_run_id)
         end_key = options.consortium.run.bind_job_hash(get_job_hash(options.job))
-        self._end_file = RunEndFile(options.state_directory, end_key)
-        run_end, stop_step = self._end_file.run_end, get_stop_step(options.job, options.stop_step)
+        self.end_file = RunEndFile(options.state_directory, end_key)
+        run_end, stop_step = self.end_file.run_end, get_stop_step(options.job, options.stop_step)
         is_valid = run_end is not None and (run_end.is_final or run_end.step == stop_step)
         self._run_end = run_end if is_valid else None
         if run_end is not None and self.has_ended:  # No further batch may report the step.
@@ -75,7 +75,7 @@ class LogFollower:
         return standby.RunOutcome(self._failed_checks.find_own_failure(), run_end)
 
     def adopt_outcome(self, outcome: standby.RunOutcome) -> None:
-        """As at the active coordinator, the helper stores only a final end."""
+        """As at the active coordinator, the helper keeps only a final end in `end_file`."""
         if outcome.failed_check is not None:
             failure, reporter_names = outcome.failed_check
             for name in reporter_names:
@@ -83,7 +83,7 @@ class LogFollower:
         if (run_end := outcome.run_end) and run_end.record_hash == self._ledger.head_hash:
             self._run_end = run_end
             if run_end.is_final or self._is_orchestrator:
-                self._end_file.store(run_end)
+                self.end_file.run_end = run_end
 
     async def store_plan(self, plan: FinalPlan) -> None:
         if not await self._final_plan.store_plan(plan):
@@ -149,6 +149,7 @@ class LogFollower:
             self._monitor.record_commit(head.step)
             self._monitor.record_head(head.index)
         self.adopt_outcome(batch.outcome)
+        await self.end_file.write_in_thread()
         return True
 
 
