@@ -8,3 +8,5 @@ A billion rows take 61,000 steps, but no run of 60 banks had passed about 3,200,
 2. Does `continental` with standbys and `defer` keep its promises for 45 minutes, while banks pause and crash, links lose packets under CUBIC, and each kind of server machine loses its power?
    Real power loss, and 60 banks with their own links, need separate machines.
 3. Does the recorded history of 1,000 banks pass the checker? Its recorders need more cores than one machine has left.
+4. Does the whole main job give the reference's digest with standbys, while machines lose their power?
+5. Do [the owners as collectors](bugs/two-connections-with-cubic-and-loss.md) restore the rate under CUBIC with loss? The emulator is too late on a loaded machine.
