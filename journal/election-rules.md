@@ -80,8 +80,6 @@ Three schedules wait for an operator. [The attempts to end those waits](bugs/ele
 A bank's replica with an earlier run's directory and the same run ID still halts a run, because it equals a replica that alone remembers what both servers have lost.
 A random default ID was not added, because parties that each write the consortium file would get different ones.
 
-A party that cannot reach a healthy active coordinator causes no takeover. That needs the parties' reports of whom they reach, and was not tried.
-
 `tests/simulation/test_election_limits.py` has an expected failure for each wait.
 
 ## Costs

@@ -6,8 +6,8 @@
 
 **Cause.** The new wait for a standby that is catching up counted any link as progress. This standby reconnected after each full disk.
 
-**Fix.** Only the link that existed at the run's end counts.
+**Fix.** At first, only the link that existed at the run's end counted. [Five later ones](link-reset-leaves-standby-incomplete.md) now count too.
 
-**Cost.** A standby that reconnects during that last copy has `--linger` to complete it. Otherwise it exits with the error for an incomplete directory, if it is connected.
+**Cost.** After those, the standby has `--linger` to complete its copy. Otherwise it exits with the error for an incomplete directory, if it is connected.
 
 **Test.** `test_active_coordinator_exits_although_its_standby_never_has_space_for_the_copy`.

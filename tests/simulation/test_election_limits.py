@@ -2,7 +2,6 @@
 
 import pytest
 
-from simulation.disk_image import DiskImage
 from simulation.scenario import SERVER_NAMES
 from simulation.standby_runs import start_run
 from simulation.test_stale_coordinators import create_earlier_images
@@ -18,14 +17,6 @@ def test_run_resumes_if_all_nodes_restart_without_one_coordinator_of_each_server
             run.lose_node(name)
         for name in [name for name in run.nodes if name not in lost_names]:
             run.restart_node(name)
-        assert run.run_for(20, lambda step=run.step: run.step > step + 2)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the replica link is watched")
-def test_standby_takes_over_if_the_other_server_cannot_reach_the_active_coordinator():
-    with start_run() as run:
-        begin_training(run)
-        run.cut_links(SERVER_NAMES[:1], SERVER_NAMES[1:])
         assert run.run_for(20, lambda step=run.step: run.step > step + 2)
 
 
@@ -66,15 +57,3 @@ def test_standby_takes_over_from_a_coordinator_that_crashes_after_its_vote_reque
         run.run_for(1.5 * run.world.network.latency_seconds)
         run.lose_node("helper")
         assert run.run_for(20, lambda step=run.step: run.step > step + 2)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it only has its coordinator's chain")
-def test_standby_of_a_coordinator_that_has_yet_to_copy_the_chain_is_not_reported_as_ready():
-    with start_run() as run:
-        begin_training(run)
-        run.cut_links(["helper", "helper.1"], ["orchestrator", "orchestrator.1"])
-        run.observe_failover = lambda failover: None  # Both of the helper's disks are lost.
-        for name in "helper", "helper.1":
-            run.replace_disk(name, DiskImage())
-        run.run_for(3)
-        assert run.get_status("helper.1").state != "standby"

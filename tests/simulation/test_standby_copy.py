@@ -272,7 +272,6 @@ def test_active_coordinator_exits_although_its_standby_never_has_space_for_the_c
             run.wait_until(lambda: run.nodes["helper"].has_finished, 120)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a later link counts as idle time")
 def test_final_copy_to_a_standby_survives_a_reset_of_its_link():
     send_snapshot = LogSender._send_snapshot
 
@@ -289,3 +288,30 @@ def test_final_copy_to_a_standby_survives_a_reset_of_its_link():
             run.cut_links(["helper"], ["helper.1"])()
             run.run_for(90, lambda: run.nodes["helper.1"].has_finished)
         assert run.nodes["helper.1"].has_finished
+        assert is_complete(run, "helper.1")
+
+
+def test_end_of_the_run_waits_for_a_standby_that_is_reconnecting():
+    with start_run(step_count=12, standby_names=("helper",)) as run:
+        run.advance_by(11)
+        run.cut_link("helper", "helper.1", is_reset=True)
+        run.wait_until(lambda: all(node.has_finished for node in run.world.silos))
+        run.run_for(0.2)
+        run.world.network.blocked_until.clear()
+        run.wait_until(lambda: run.nodes["helper.1"].has_finished)
+        assert is_complete(run, "helper.1")
+
+
+def test_standby_of_a_coordinator_that_has_yet_to_copy_the_chain_is_not_reported_as_ready():
+    with start_run() as run:
+        begin_training(run)
+        heal_links = run.cut_links(["helper", "helper.1"], ["orchestrator", "orchestrator.1"])
+        run.observe_failover = lambda failover: None  # Both of the helper's disks are lost.
+        for name in "helper", "helper.1":
+            run.replace_disk(name, DiskImage())
+        run.run_for(3)
+        assert run.get_status("helper.1").state != "standby"
+        heal_links()
+        run.wait_until(lambda: run.get_status("helper.1").state == "standby")
+        run.lose_node("helper")
+        run.advance_by(3)

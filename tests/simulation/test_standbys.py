@@ -543,7 +543,7 @@ FENCING_MUTANTS = {
             Edit(
                 "coordinator.standby.failover:Failover._begin_link",
                 "    set_standby_marker(",
-                "    await self._join_term(); set_standby_marker(",
+                "    await self._join_term(True); set_standby_marker(",
             )
         ],
         test_standby_that_has_not_caught_up_asks_for_no_votes,

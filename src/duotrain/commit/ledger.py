@@ -93,6 +93,8 @@ class Ledger:
         self.run = run
         self.mirror: Mirror | None = None
         """The standby of this server, if it has one."""
+        self.has_synchronized = False
+        """Some call of `synchronize` has returned."""
         self._description = f"The chain for {state_directory}"
         self._loop = loop or asyncio.get_running_loop()
         self._job_hash = job_hash
@@ -159,6 +161,7 @@ class Ledger:
         Later calls in a session send nothing unless a commit is unacknowledged.
         """
         await self._get_session().wait_until_synchronized(should_settle_commit=True)
+        self.has_synchronized = True
 
     def stage(
         self, payload: Words, is_abandoned: Callable[[], bool] = lambda: False

@@ -95,16 +95,24 @@ async def _run_on_ledger(options: NodeOptions, server_index: int, monitor: Monit
                 state_directory, len(options.consortium.silos), ledger.writes
             )
             files = MetricsStore(state_directory), final_plan, SeedFingerprintLog(state_directory)
-            finder = CoordinatorFinder(endpoint, options.consortium.helper)
+            has_standby = options.consortium.servers[server_index].standby is not None
+            finder = CoordinatorFinder(endpoint, options.consortium.helper, needs_roles=has_standby)
             create_coordinator = functools.partial(
                 Coordinator, options, model, server_index, ledger, endpoint, monitor, *files, finder
             )
-            if options.consortium.servers[server_index].standby is None:
+            if not has_standby:
                 set_standby_marker(state_directory, False)
                 work = create_coordinator().run()
             else:
                 work = Failover(
-                    options, server_index, ledger, endpoint, monitor, *files[:2], create_coordinator
+                    options,
+                    server_index,
+                    ledger,
+                    endpoint,
+                    monitor,
+                    *files[:2],
+                    finder,
+                    create_coordinator,
                 ).run()
             # A standby watches the helper's roles too, which saves a handshake in a takeover.
             await run_first(work, *([] if server_index else finder.list_loops()))

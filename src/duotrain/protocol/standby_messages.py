@@ -174,7 +174,19 @@ class PlanStored(BaseMessage, frozen=True):
 
 
 class StandbyAdmitted(BaseMessage, frozen=True):
-    """Active to standby: it has every confirmed record, and each further one will wait for it."""
+    """Active to standby: it has every confirmed record, and each further one will wait for it.
+
+    is_synchronized: The chain has had all of the other server's records since this process started.
+    Otherwise the message is repeated once that is true.
+    """
+
+    is_synchronized: bool
+
+
+class ReachableParties(BaseMessage, frozen=True):
+    """Standby to active, on each change: the parties with which it exchanges roles."""
+
+    names: frozenset[str]
 
 
 class ReplicaFinish(BaseMessage, frozen=True):
@@ -190,5 +202,5 @@ class ReplicaFinish(BaseMessage, frozen=True):
 StandbyMessage = (
     RoleHello | CoordinatorRole | RankedPeerHello | Vote | ReplicaHello | ReplicaState
     | ChainComparison | FollowRequest | StagedPayload | MetricsFile | RecordBatch | BatchResult
-    | PlanStored | StandbyAdmitted | ReplicaFinish
+    | PlanStored | StandbyAdmitted | ReachableParties | ReplicaFinish
 )  # fmt: skip

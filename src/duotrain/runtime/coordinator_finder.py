@@ -31,15 +31,23 @@ class VoteSource(Protocol):
 class CoordinatorFinder:
     """If the server has a standby, an idle connection to each coordinator reports its role.
 
-    voter is None unless this node votes in either server's elections.
+    voter is None unless this node votes in either server's elections. With a voter or needs_roles,
+    a sole coordinator reports its role too.
     """
 
-    def __init__(self, endpoint: Endpoint, server: Server, voter: VoteSource | None = None) -> None:
+    def __init__(
+        self,
+        endpoint: Endpoint,
+        server: Server,
+        voter: VoteSource | None = None,
+        needs_roles: bool = False,
+    ) -> None:
         self.address = server.address
         """That of the newest connection from `connect_active`."""
         self._endpoint = endpoint
         self._server = server
         self._voter = voter
+        self._needs_roles = needs_roles or server.standby is not None or voter is not None
         self._changes = Notifier()
         self._roles: dict[Address, CoordinatorRole] = {}
         self._role_connections: dict[Address, Connection] = {}
@@ -54,10 +62,12 @@ class CoordinatorFinder:
         """Return that of the coordinator at `address`, or else that of a sole coordinator."""
         return self._roles.get(self.address, CoordinatorRole())
 
+    def has_active_coordinator(self) -> bool:
+        return self._find_active_address() is not None
+
     def list_loops(self) -> list[Awaitable[None]]:
         """Return the coroutines that must run beside `connect_active`."""
-        needs_roles = self._server.standby is not None or self._voter is not None
-        addresses = self._server.coordinators if needs_roles else ()
+        addresses = self._server.coordinators if self._needs_roles else ()
         loops: list[Awaitable[None]] = [self._watch_role(address) for address in addresses]
         return loops if self._voter is None else [*loops, self._send_votes(self._voter)]
 

@@ -16,6 +16,7 @@ from duotrain.commit.ledger import Ledger
 from duotrain.commit.standby_marker import set_standby_marker
 from duotrain.coordinator.final_plan import FinalPlanStore
 from duotrain.coordinator.metrics_store import MetricsStore
+from duotrain.coordinator.standby.handover import Handover
 from duotrain.coordinator.standby.log_follower import LogFollower
 from duotrain.coordinator.standby.log_sender import LogSender
 from duotrain.coordinator.standby.replica_connector import DIVERGENCE_DETAIL, ReplicaConnector
@@ -38,6 +39,7 @@ from duotrain.net.endpoint import Endpoint
 from duotrain.protocol import standby_messages as standby
 from duotrain.protocol.failures import RunHalted
 from duotrain.protocol.standby_messages import CoordinatorRole, RunOutcome
+from duotrain.runtime.coordinator_finder import CoordinatorFinder
 from duotrain.runtime.disk_space import probe_disk_space, retry_write_periodically
 from duotrain.runtime.options import NodeOptions
 from duotrain.runtime.run_end import wait_until_idle
@@ -45,8 +47,10 @@ from duotrain.runtime.run_state_file import RunStateFile
 from duotrain.system.concurrency import Notifier, create_thread_pool, run_first
 
 TERM_FILE_NAME = "term.v1"
+MAX_FINAL_RECONNECTION_COUNT = 5
 VOTE_DETAIL = "cannot reach this server's other coordinator, and awaits the banks' votes"
 STALE_DETAIL = "cannot reach this server's other coordinator, which may have newer records"
+UNSYNCHRONIZED_DETAIL = "the active coordinator has yet to synchronize with the other server"
 INCOMPLETE_COPY_REASON = (
     "The run has ended, but the active coordinator could not supply every record, so this state "
     "directory is incomplete; start all coordinators of both servers again to complete it."
@@ -82,6 +86,7 @@ class Failover:
         monitor: Monitor,
         metrics: MetricsStore,
         final_plan: FinalPlanStore,
+        helper_finder: CoordinatorFinder,
         create_coordinator: Callable[[Callable[[], CoordinatorRole]], ActiveCoordinator],
     ) -> None:
         self._options = options
@@ -100,6 +105,8 @@ class Failover:
             options.replica_index, len(options.consortium.silos), self._term_file.value
         )
         self._timer = TakeoverTimer(options.replica_index, terms.term.number)
+        self._helper_finder = helper_finder
+        self._handover = Handover()
         self._roles = RoleServer(options.consortium, self._handle_vote)
         self._sender = LogSender(
             ledger, metrics, final_plan, terms, self._changes, lambda: self._role.get_outcome()
@@ -112,6 +119,7 @@ class Failover:
         self._role: ActiveCoordinator | LogFollower = self._create_follower()
         self._clients: set[Connection] = set()
         self._link: ReplicaLink | None = None
+        self._link_count = 0
         self._connector = ReplicaConnector(
             self._server, options.replica_index, endpoint, self._reader, monitor
         )
@@ -187,25 +195,28 @@ class Failover:
             await self._sender.flush_state()
             self._send_finish(str(error))
             raise
-        if self._link is not None:
+        timeout_seconds = self._timer.get_reconnection_seconds()
+        if await self._changes.wait_with_timeout(lambda: self._link is not None, timeout_seconds):
             await self._complete_copy()
             self._send_finish(None if self._sender.is_stored() else INCOMPLETE_COPY_REASON)
 
     async def _complete_copy(self) -> None:
         """Wait for a standby that is catching up, unless it makes no progress for --linger.
 
-        A later link is no progress: a standby whose disk is too small reconnects without end.
+        Only a few later links count: a standby whose disk is too small reconnects without end.
         """
-        sender, link = self._sender, self._link
+        sender, max_link_count = self._sender, self._link_count + MAX_FINAL_RECONNECTION_COUNT
+
+        def is_copying() -> bool:
+            is_linked = self._terms.is_linked and self._link_count <= max_link_count
+            return is_linked and not sender.is_blocked
+
         await sender.flush_state()
         if not sender.is_stored():
             self._monitor.set_state("finishing", [self._server.name], "the standby is catching up")
         await run_first(
             self._changes.wait_until(sender.is_stored),
-            wait_until_idle(
-                lambda: self._link is link and self._terms.is_linked and not sender.is_blocked,
-                self._options.linger_seconds,
-            ),
+            wait_until_idle(is_copying, self._options.linger_seconds),
         )
 
     def _send_finish(self, reason: str | None) -> None:
@@ -224,12 +235,12 @@ class Failover:
         )
 
     def _is_healthy(self) -> bool:
-        """A coordinator whose disk fails leaves the run to the other."""
+        """A coordinator whose disk fails, or that hands over, leaves the run to the other."""
         is_full = not isinstance(self._role, LogFollower) and self._role.is_disk_full
         blocked_seconds = self._ledger.writes.get_oldest_seconds()
         is_blocked = blocked_seconds >= self._monitor.get_overdue_threshold()
         has_disk_fault = self._needs_disk_probe or self._timer.has_recent_disk_fault()
-        return not (is_full or is_blocked or has_disk_fault)
+        return not (is_full or is_blocked or has_disk_fault or self._handover.is_abstaining())
 
     async def _probe_disk(self) -> None:
         """A coordinator that wins a link or an election, and then cannot store its term, has
@@ -301,9 +312,34 @@ class Failover:
             await asyncio.sleep(POLL_SECONDS)
             if (link := self._link) is not None:
                 is_lost = self._timer.record_poll(link.poll_silence(), self._ledger.record_count)
+                self._compare_reachable_parties(link)
                 if is_lost or not self._is_healthy():
                     link.connection.close()
             self._has_new_votes.set()
+
+    def _compare_reachable_parties(self, link: ReplicaLink) -> None:
+        names = self._roles.get_client_names()
+        if self._helper_finder.has_active_coordinator():
+            names |= {self._options.consortium.helper.name}
+        if isinstance(self._role, LogFollower):
+            link.report_reachable_names(names)
+            return
+        standby_names = link.reachable_names
+        if names < standby_names and not self._may_hand_over(names):
+            standby_names = names
+        if missing_names := self._handover.record_poll(
+            names, standby_names, self._ledger.record_count
+        ):
+            detail = f"only the standby reaches {', '.join(missing_names)}"
+            self._monitor.record_event("recovery", action="hand_over", detail=detail)
+
+    def _may_hand_over(self, names: frozenset[str]) -> bool:
+        """The banks elect no standby before its admission, during a copy from the other server,
+        or after the end of the run."""
+        servers = self._options.consortium.servers
+        has_peer = any(server.name in names for server in servers if server != self._server)
+        is_copying = has_peer and self._ledger.is_synchronizing
+        return not (self._terms.is_alone or is_copying or self._role.get_outcome().run_end)
 
     def _record_full_disk(self, error: DiskFullError) -> None:
         self._timer.record_disk_fault()
@@ -349,6 +385,7 @@ class Failover:
                 connection.close()
                 continue
             self._link = link = ReplicaLink(connection)
+            self._link_count += 1
             try:
                 await self._serve_link(link)
             except (SessionError, InvalidChainError) as error:
@@ -423,7 +460,12 @@ class Failover:
             await self._role.adopt_plan(request.final_plan)
         await self._write_end_file()
 
-    async def _join_term(self) -> None:
-        self._terms.join_term()
-        await self._store_term(self._terms.term)
-        self._monitor.set_state("standby")
+    async def _join_term(self, is_synchronized: bool) -> None:
+        """The banks elect no standby whose coordinator has yet to copy the other server's chain."""
+        if not self._terms.term.is_candidate:
+            self._terms.join_term()
+            await self._store_term(self._terms.term)
+        if is_synchronized:
+            self._monitor.set_state("standby")
+        else:
+            self._monitor.set_state("recovering", [self._server.name], UNSYNCHRONIZED_DETAIL)

@@ -97,7 +97,7 @@ class LogFollower:
             await self.store_plan(plan)
 
     async def follow_log(
-        self, link: ReplicaLink, on_admission: Callable[[], Awaitable[None]]
+        self, link: ReplicaLink, on_admission: Callable[[bool], Awaitable[None]]
     ) -> None:
         """Run until cancelled. Raise SessionError on damage, which the next call repairs."""
         writer = self._ledger.create_writer()
@@ -106,7 +106,10 @@ class LogFollower:
         await run_first(self._receive_log(link, writer, on_admission), check)
 
     async def _receive_log(
-        self, link: ReplicaLink, writer: ChainWriter, on_admission: Callable[[], Awaitable[None]]
+        self,
+        link: ReplicaLink,
+        writer: ChainWriter,
+        on_admission: Callable[[bool], Awaitable[None]],
     ) -> None:
         abandoned_flags: dict[int, asyncio.Event] = {}
         stagings: list[asyncio.Future[bytes]] = []
@@ -131,8 +134,8 @@ class LogFollower:
                         encoded = payload.tobytes()[:size_bytes]
                         is_stored = await self._store_batch(link, writer, message, encoded)
                         link.connection.send(standby.BatchResult(is_stored))
-                    case standby.StandbyAdmitted():
-                        await on_admission()
+                    case standby.StandbyAdmitted(is_synchronized):
+                        await on_admission(is_synchronized)
                     case _:
                         raise create_unexpected_message_error(message)
         finally:

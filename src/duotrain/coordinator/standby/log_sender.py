@@ -169,11 +169,20 @@ class LogSender:
         self._reader.unpin_payloads()
         await self._send_plan(link)
         self._terms.admit_standby()
-        link.connection.send(standby.StandbyAdmitted())
-        while True:
-            await self._changes.wait_until(
-                lambda: not (self._is_plan_copied() and self.is_stored())
+        admission: standby.StandbyAdmitted | None = None
+
+        def create_admission() -> standby.StandbyAdmitted:
+            return standby.StandbyAdmitted(self._ledger.has_synchronized)
+
+        def has_update() -> bool:
+            return not (
+                self._is_plan_copied() and self.is_stored() and admission == create_admission()
             )
+
+        while True:
+            if admission != create_admission():
+                link.connection.send(admission := create_admission())
+            await self._changes.wait_until(has_update)
             await self._send_plan(link)
             if not (self.is_stored() or await self._send_snapshot(link, self._create_snapshot())):
                 raise SessionError("The standby needs a record or a payload that is unavailable.")

@@ -17,7 +17,7 @@ from duotrain.commit.replication.messages import (
 )
 from duotrain.net.connection import Connection
 from duotrain.protocol.messages import Ping
-from duotrain.protocol.standby_messages import ReplicaFinish
+from duotrain.protocol.standby_messages import ReachableParties, ReplicaFinish
 from duotrain.ring.types import Words
 from duotrain.system.backlog import CountedQueue
 from duotrain.system.concurrency import run_first
@@ -36,6 +36,9 @@ class ReplicaLink:
         self.connection = connection
         self.inbox = CountedQueue()
         self.last_message: ReplicaFinish | None = None
+        self.reachable_names: frozenset[str] = frozenset()
+        """The parties that the other coordinator has reported as reachable."""
+        self._sent_names: frozenset[str] = frozenset()
         self._requests = CountedQueue()
         self._replies: deque[asyncio.Future[tuple[Any, Words]]] = deque()
         self._received_bytes = self._silent_poll_count = 0
@@ -49,6 +52,11 @@ class ReplicaLink:
         self._received_bytes = received_bytes
         self.connection.send(Ping())
         return self._silent_poll_count
+
+    def report_reachable_names(self, names: frozenset[str]) -> None:
+        if names != self._sent_names:
+            self._sent_names = names
+            self.connection.send(ReachableParties(names))
 
     async def receive_message(self, expected_type: type[Message]) -> Message:
         """Raise SessionError if the connection closes before it arrives."""
@@ -116,6 +124,8 @@ class ReplicaLink:
             case ReplicaFinish():
                 self.last_message = message
                 self.connection.close()
+            case ReachableParties(names):
+                self.reachable_names = names
             case Ping():
                 pass
             case _:

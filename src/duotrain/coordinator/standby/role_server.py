@@ -43,6 +43,9 @@ class RoleServer:
             for connection in self._connections:
                 connection.send(role)
 
+    def get_client_names(self) -> frozenset[str]:
+        return frozenset(connection.peer_name for connection in self._connections)
+
     async def serve_client(self, connection: Connection) -> None:
         def handle_message(message: Any, payload: Words) -> None:
             if isinstance(message, Vote) and connection.peer_role == "silo":

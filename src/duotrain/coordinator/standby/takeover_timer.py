@@ -15,6 +15,8 @@ STARTUP_DELAY_SECONDS = 1.0
 """Two coordinators that start together connect in this time, and then need no votes."""
 NEW_STANDBY_DELAY_SECONDS = 5.0
 DISK_FAULT_SECONDS = 1.0
+RECONNECTION_SECONDS = 2.0
+"""A run's end waits this long after a lost link, because the standby may be reconnecting."""
 RETRY_SECONDS = 0.5
 """The delay after a refused link, and after a copy that lacked a record or a payload."""
 
@@ -25,7 +27,7 @@ class TakeoverTimer:
         is_new_standby = replica_index and not term_number
         delay_seconds = NEW_STANDBY_DELAY_SECONDS if is_new_standby else STARTUP_DELAY_SECONDS
         self._vote_time = self._get_time() + delay_seconds
-        self._disk_fault_end_time = 0.0
+        self._disk_fault_end_time = self._reconnection_end_time = 0.0
         self._doubling_count = self._silence_record_count = self._silent_poll_count = 0
         self._peak_poll_count = 0.0
 
@@ -52,7 +54,11 @@ class TakeoverTimer:
         """Return the seconds until `may_ask_for_votes`."""
         delay_seconds = 0.0 if is_active else STANDBY_DELAY_SECONDS
         self._vote_time = self._get_time() + delay_seconds
+        self._reconnection_end_time = self._get_time() + RECONNECTION_SECONDS
         return delay_seconds
+
+    def get_reconnection_seconds(self) -> float:
+        return max(0.0, self._reconnection_end_time - self._get_time())
 
     def may_ask_for_votes(self) -> bool:
         return self._get_time() >= self._vote_time
