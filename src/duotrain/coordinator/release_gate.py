@@ -17,6 +17,7 @@ from duotrain.protocol.messages import ModelExport, SiloHello
 from duotrain.protocol.release_policy import (
     Ancestors,
     RunTerms,
+    check_job_minimums,
     check_logits,
     check_lost_release,
     check_minimums,
@@ -89,7 +90,8 @@ class ReleaseGate:
         if is_release(job, kind, step):
             self._check_new_model(step)
         elif kind == "setup":
-            self._check_minimums(self._context.model.job.training.steps)
+            stop_step = terms.run.release_step or job.training.steps
+            check_job_minimums(terms, stop_step, self._list_refusing_names())
         if may_have_lost_release(run := self._context.ledger.run):
             names, releases = self._list_refusing_names(), self._list_rewound_releases()
             is_presented = any(release.step == run.lost_release_step for release in releases)
@@ -109,7 +111,7 @@ class ReleaseGate:
             return
         if any(stop_step != release.step for release in self._list_rewound_releases()):
             self._check_rewound_releases("export", stop_step, parent_index=None)
-        self._check_minimums(self._context.model.job.training.steps)
+        check_job_minimums(self._get_terms(), stop_step, self._list_refusing_names())
         try:
             self._check_new_model(stop_step)
         except RunHalted as error:

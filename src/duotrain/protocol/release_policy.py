@@ -196,6 +196,14 @@ def check_minimums(
         )
 
 
+def check_job_minimums(terms: "RunTerms", stop_step: int, refusing_names: Sequence[str]) -> None:
+    """Apply `check_minimums` to the job's last step. The error names stop_step if it fails too."""
+    job, _, row_count = terms
+    if refusing_names and describe_shortfall(job, job.training.steps, row_count):
+        for step in stop_step, job.training.steps:
+            check_minimums(job, step, row_count, refusing_names)
+
+
 def check_setup_minimums(
     terms: "RunTerms", step: int, totals: WeightTotals | None, comparison: ClassComparison | None
 ) -> None:
@@ -253,7 +261,8 @@ def check_training_minimums(
     job, run, row_count = terms
     last_step = run.release_step or job.training.steps
     stop_steps = list_early_stop_steps(job, last_step)
-    for step in job.training.steps, *stop_steps:
+    check_job_minimums(terms, last_step, [name])
+    for step in stop_steps:
         check_minimums(job, step, row_count, [name])
     for step in *stop_steps, last_step:
         check_setup_minimums(terms, step, totals, comparison)
