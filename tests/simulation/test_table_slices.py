@@ -10,6 +10,8 @@ import pytest
 from msgspec.structs import replace
 
 from duotrain.config.job import CategoricalSpec
+from duotrain.commit.ledger import Ledger
+from duotrain.coordinator.silos import checkpoint_pruner
 from duotrain.coordinator.silos.record_stream import SiloLink
 from duotrain.errors import DiskFullError
 from duotrain.training import sparse_tables, table_slices
@@ -154,7 +156,6 @@ def empty_replica(run, name):
     run.restart_node(name)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="pruning ignores a replay")
 def test_slow_replay_of_a_spare_keeps_its_loaded_slices():
     """The spare falls three intervals further behind, which is less than a rotation."""
     with (
@@ -173,6 +174,32 @@ def test_slow_replay_of_a_spare_keeps_its_loaded_slices():
         run.wait_until(lambda: load_checkpoint.call_count >= 4, 30)
     steps = [call.args[2] for call in load_checkpoint.call_args_list]
     assert steps == list(range(steps[0], steps[-1] + 1, 6))
+
+
+@pytest.mark.parametrize("action", ["resume", "stop", "exceed_limit"])
+def test_lagging_spare_delays_the_pruning_only_for_a_bounded_time(action):
+    """A rotation has 4 checkpoints, and a spare may retain one more rotation."""
+    with (
+        use_slices(4),
+        mock.patch.object(checkpoint_pruner, "MAX_REPLAY_RETENTION_BYTES", 0),
+        mock.patch.object(Ledger, "prune", autospec=True, side_effect=Ledger.prune) as prune,
+        start_run(checkpoint_interval=2, replica_counts=(2, 1, 1)) as run,
+    ):
+        run.advance_by(12)
+        ledgers = {call.args[0] for call in prune.call_args_list}
+        assert len(ledgers) == 2
+
+        def count_checkpoints():
+            return [len(ledger.list_checkpoints()) for ledger in ledgers]
+
+        (spare := run.nodes["bank-000.1"]).process.pause(60)
+        run.wait_until(lambda: min(count_checkpoints()) >= 7)
+        if action == "resume":
+            spare.process.resume()
+        elif action == "stop":
+            run.stop_node(spare.name)
+        run.wait_until(lambda: max(count_checkpoints()) not in range(5, 11), 2)
+        assert max(count_checkpoints()) == 4
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it replays a whole rotation")

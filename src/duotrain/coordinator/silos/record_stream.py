@@ -106,6 +106,7 @@ class SiloLink:
         self._source = source
         self._next_index = 0
         self._unacknowledged_count = 0
+        self.replay_start_index = 0
         self._first_live_index = 0
         self._requests: asyncio.Queue[tuple[int, int]] = asyncio.Queue(1)
         self._wakeup = asyncio.Event()
@@ -113,6 +114,10 @@ class SiloLink:
     @property
     def name(self) -> str:
         return self.connection.peer_name
+
+    def get_required_index(self) -> int:
+        """Return the oldest record whose payload the replica may still need."""
+        return max(self.applied.index + 1, self.replay_start_index)
 
     def wake(self) -> None:
         self._wakeup.set()

@@ -6,7 +6,7 @@ from typing import Any
 
 from duotrain.commit.errors import SessionError
 from duotrain.config.consortium import MAX_REPLICA_COUNT
-from duotrain.coordinator.silos.checkpoint_pruner import CheckpointPruner
+from duotrain.coordinator.silos.checkpoint_pruner import CheckpointPruner, count_replay_intervals
 from duotrain.coordinator.silos.record_stream import RecordDeliverySource, SiloLink
 from duotrain.coordinator.silos.session_layout import SessionLayout
 from duotrain.coordinator.silos.silo_roster import SiloRoster
@@ -44,7 +44,8 @@ class SiloRegistry:
         self.silo_key = derive_silo_key(options.identity.storage_key, options.job, names)
         self.validation_counts: list[int] = []
         self.links: list[list[SiloLink]] = [[] for _ in names]
-        self.pruner = CheckpointPruner(source.ledger, self.links)
+        interval_count = count_replay_intervals(options.create_model())
+        self.pruner = CheckpointPruner(source.ledger, self.links, interval_count)
         self.metrics = source.metrics
         self.on_message: Callable[[SiloLink, Any], None] = lambda link, message: None
         self.on_disconnection: Callable[[SiloLink], None] = lambda link: None
@@ -137,6 +138,7 @@ class SiloRegistry:
             self.links[link.silo_index].remove(link)
             self._warm_start_tags.remove_link(link)
             self.roster.remove_link(link, self.links[link.silo_index])
+            self.pruner.request_check()
             self.on_disconnection(link)
             self._changes.notify()
 
@@ -290,7 +292,8 @@ class SiloRegistry:
             self._compare_warm_start(link, subscription.warm_start_tag)
             if connection.is_closed:
                 return
-        link.applied = subscription.applied
+        link.applied, link.replay_start_index = subscription.applied, subscription.checkpoint_index
+        self.pruner.request_check()
         link.is_subscribed = True
         compressor = PlanCompressor(session_layout.plan_deriver, lambda: self._ledger.record_count)
         connection.compress_message = compressor.compress_message
