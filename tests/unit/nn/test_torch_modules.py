@@ -420,6 +420,22 @@ class SentinelReplacingLinear(NullReplacingLinear):
     null_value = -999.0
 
 
+class OneReplacingLinear(nn.Linear):
+    def forward(self, inputs):
+        is_sentinel = torch.isin(inputs.detach(), torch.tensor([1.0, 7.0], dtype=inputs.dtype))
+        return super().forward(inputs.masked_fill(is_sentinel, 0.0))
+
+
+class RefactoredSentinelLinear(nn.Linear):
+    def forward(self, inputs):
+        return super().forward(inputs.masked_fill(inputs + 999 == 0, 1.0) * 4 / 4)
+
+
+class IntervalReplacingLinear(nn.Linear):
+    def forward(self, inputs):
+        return super().forward(torch.where((inputs > 998) & (inputs < 1000), 1.0, inputs))
+
+
 class EndlessLinear(nn.Linear):
     def forward(self, inputs):
         while inputs.abs().max() > 10000:
@@ -451,8 +467,14 @@ def test_fingerprint_of_a_loop_that_never_ends_for_large_inputs_is_computed():
     assert compute_factory_fingerprint(EndlessLinear) != compute_factory_fingerprint(nn.Linear)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no probe has the value -999")
-def test_fingerprint_differs_for_code_that_differs_only_on_one_value():
-    assert compute_factory_fingerprint(SentinelReplacingLinear) != compute_factory_fingerprint(
-        nn.Linear
-    )
+@pytest.mark.parametrize("tensors", [None, {}], ids=["handshake", "model_file"])
+def test_fingerprint_differs_for_code_that_differs_only_on_one_value(tensors):
+    factories = [nn.Linear, OneReplacingLinear, SentinelReplacingLinear, RefactoredSentinelLinear]
+    fingerprints = [compute_factory_fingerprint(factory, tensors) for factory in factories]
+    assert len(set(fingerprints[:3])) == 3
+    assert fingerprints[3] == fingerprints[2]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no probe is between 998 and 1,000")
+def test_fingerprint_differs_for_code_that_differs_only_in_a_narrow_interval():
+    assert len(set(map(compute_factory_fingerprint, [IntervalReplacingLinear, nn.Linear]))) == 2

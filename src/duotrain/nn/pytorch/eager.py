@@ -30,6 +30,7 @@ from duotrain.ring.keyed import draw_row_uniforms
 from duotrain.ring.types import Floats
 
 _PROBE_ROW_COUNT = 16
+_MAX_CONSTANT_SIZE = 8  # Below the row count, which excludes tensors of per-row values.
 _settings_lock = threading.RLock()
 
 
@@ -73,6 +74,25 @@ class OperatorObserver(TorchDispatchMode):  # type: ignore[no-untyped-call]
         if self.operator_count > self._operator_limit:
             raise RuntimeError(f"the module ran more than {self._operator_limit} operators")
         return result
+
+
+class ConstantObserver(OperatorObserver):
+    """Collects the operators' numeric arguments, and the values of small constant tensors."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self.constants: set[float] = set()
+
+    def __torch_dispatch__(
+        self, operator: Any, types: Any, args: Any = (), kwargs: Any = None
+    ) -> Any:
+        for item in args:
+            values = [item]
+            if type(item) is torch.Tensor and item.layout == torch.strided:
+                is_constant = not item.requires_grad and item.numel() <= _MAX_CONSTANT_SIZE
+                values = item.flatten().tolist() if is_constant else []
+            self.constants.update(each for each in values if isinstance(each, int | float))
+        return super().__torch_dispatch__(operator, types, args, kwargs)
 
 
 class ModuleFunction:

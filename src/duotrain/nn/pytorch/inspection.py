@@ -47,6 +47,8 @@ class ModuleDescription(NamedTuple):
     """The parameters whose gradient is None in training mode, as under `torch.no_grad()`."""
     has_input_gradient: bool
     initial_range_projections: list[int | None]
+    constants: list[float]
+    """The numbers that a forward pass gives to PyTorch's operators."""
 
 
 _descriptions: dict[object, Any] = {}

@@ -16,7 +16,11 @@ from duotrain.config.job import Job, TorchSpec
 from duotrain.nn.parameters import ParameterLayout
 from duotrain.nn.pytorch.inspection import describe_module, list_module_sources
 from duotrain.nn.pytorch.layer import add_module_parameters, load_graph
-from duotrain.nn.pytorch.projections import compute_projections, compute_range_projections
+from duotrain.nn.pytorch.projections import (
+    compute_projections,
+    compute_range_projections,
+    compute_sentinel_projections,
+)
 from duotrain.ring.types import Floats
 
 
@@ -69,6 +73,8 @@ def compute_module_fingerprint(
             projections = compute_projections(*arguments)
             if has_range:
                 projections += compute_range_projections(*arguments)
+                constants = describe_module(source).constants
+                projections += compute_sentinel_projections(*arguments, constants)
         else:
             from duotrain.compatibility.eager_modules import compute_stored_projections
 

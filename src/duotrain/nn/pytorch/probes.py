@@ -8,6 +8,7 @@ import torch
 
 from duotrain.config.job import MAX_PARAMETER_COUNT
 from duotrain.nn.pytorch.eager import (
+    ConstantObserver,
     ModuleFunction,
     OperatorObserver,
     apply_torch_settings,
@@ -17,7 +18,7 @@ from duotrain.nn.pytorch.eager import (
     translate_factory_errors,
 )
 from duotrain.nn.pytorch.inspection import ModuleDescription, ModuleSource
-from duotrain.nn.pytorch.projections import compute_range_projections
+from duotrain.nn.pytorch.projections import compute_range_projections, compute_sentinel_projections
 from duotrain.nn.pytorch.python_state import (
     read_generator_states,
 )
@@ -75,6 +76,7 @@ def describe_module(source: ModuleSource) -> ModuleDescription:
     weights = decode_fixed(words, WEIGHT_FRACTION_BITS)
     projections = function.compute_projections(weights, source.in_features)
     has_input_gradient, used_parameters = function.find_gradient_paths(weights, inputs)
+    constants = _list_constants(function, weights, inputs)
     return ModuleDescription(
         {name: tuple(parameter.shape) for parameter, name in names.items()},
         weights,
@@ -83,19 +85,30 @@ def describe_module(source: ModuleSource) -> ModuleDescription:
         tuple(map(int, torch.__version__.split(".")[:2])),
         tuple(name for parameter, name in names.items() if parameter not in used_parameters),
         has_input_gradient,
-        _compute_limited_projections(function, weights, source.in_features),
+        _compute_limited_projections(function, weights, source.in_features, constants),
+        constants,
     )
 
 
+def _list_constants(function: ModuleFunction, weights: Floats, inputs: Floats) -> list[float]:
+    with apply_torch_settings(function.default_dtype), ConstantObserver() as observer:
+        for is_training in (False, True):
+            function.forward(weights, inputs, is_training)
+    return list(observer.constants)
+
+
 def _compute_limited_projections(
-    function: ModuleFunction, weights: Floats, width: int
+    function: ModuleFunction, weights: Floats, width: int, constants: list[float]
 ) -> list[int | None]:
     """A module of an earlier release may have a loop that never ends for large inputs."""
     with apply_torch_settings(function.default_dtype):
         with OperatorObserver() as observer:
             function.compute_projections(weights, width)
-        with OperatorObserver(_OPERATOR_LIMIT_FACTOR * observer.operator_count):
-            return compute_range_projections(function, weights, width)
+        operator_limit = _OPERATOR_LIMIT_FACTOR * observer.operator_count
+        with OperatorObserver(operator_limit):
+            projections = compute_range_projections(function, weights, width)
+        with OperatorObserver(operator_limit):
+            return projections + compute_sentinel_projections(function, weights, width, constants)
 
 
 def _find_state_problem(module: torch.nn.Module, second_module: torch.nn.Module) -> str | None:

@@ -1,7 +1,7 @@
 """Computes the numbers behind a module's fingerprint."""
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
 import numpy as np
 
@@ -20,6 +20,8 @@ _RANGE_BOUNDS = tuple(2.0**exponent for exponent in (-12, -8, -4, 7, 10, 13, 16)
 _RANGE_FRACTION_BITS = 8
 # Far above a rounding error, so that all platforms agree on whether the outputs depend on it.
 _INPUT_PERTURBATION = 2.0**-30
+# Relative to a sentinel, and above float32's resolution.
+_SENTINEL_NEIGHBOR_DISTANCE = 2.0**-20
 
 
 def compute_projections(
@@ -75,6 +77,35 @@ def compute_range_projections(function: Function, weights: Floats, width: int) -
                 projections.append(None)
             else:
                 projections += [_project_values(x, _RANGE_FRACTION_BITS) for x in results]
+    return projections
+
+
+def compute_sentinel_projections(
+    function: Function, weights: Floats, width: int, constants: Iterable[float]
+) -> list[int | None]:
+    """Return each input value at which the outputs differ from both neighbors', and a projection.
+
+    The candidates are the module's `constants` with both signs. One that is no such value leaves
+    no trace, so a refactoring may add or remove it.
+    """
+    weights = add_weight_noise(weights, "weights", _WEIGHT_NOISE_BOUND)
+    magnitudes = {abs(each) for each in constants if 0 < abs(each) <= _RANGE_BOUNDS[-1]}
+    values = sorted(sign * each for each in magnitudes for sign in (-1, 1))
+    factors = 1 + _SENTINEL_NEIGHBOR_DISTANCE * np.array([-1, 0, 1])
+    inputs = np.outer(np.outer(values, factors), np.ones(width))
+    resolution = 2.0**-_RANGE_FRACTION_BITS
+    projections: list[int | None] = []
+    for is_training in (True, False) if values else ():
+        try:
+            outputs, _ = function.forward(weights, inputs, is_training)
+        except Exception as error:
+            raise_resource_error(error)
+            continue
+        for value, rows in zip(values, np.split(outputs, len(values)), strict=True):
+            first, center, last = map(_compress_values, rows)
+            if np.abs(last - first).max() < resolution < np.abs(center - first).max() / 2:
+                projection = _project_values(rows[1], _RANGE_FRACTION_BITS)
+                projections += round(math.ldexp(value, _FRACTION_BITS)), projection
     return projections
 
 
