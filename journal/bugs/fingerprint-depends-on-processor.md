@@ -20,4 +20,15 @@ Loading a graph limits PyTorch to one thread, and that fingerprint took 0.1 s.
 **What remains.** As in 0.3.0, three gated layers before attention differ at inputs of 32, and the handshake differs for a sine after a float32 product.
 Omitting that gradient would miss a straight-through clamp at 5, which changes the training of ordinary rows. So it stays.
 
+**Failed attempt.** Omit an input bound's projections if 8 relative perturbations of the inputs by 2^-50 move one by more than a threshold. It ran on 576 modules: 1 to 6 cross layers,
+four heads and 24 seeds. Each ran with the default, AVX2 and SSE kernels of PyTorch and MKL.
+
+| Threshold | None | 2^-14 | 2^-16 | 2^-20 | 2^-24 |
+|---|---|---|---|---|---|
+| Modules whose fingerprint differs between the kernels | 118 | 101 | 97 | 105 | 120 |
+| Of these, equal before | 0 | 2 | 2 | 10 | 25 |
+
+All 96 modules with 3 or more layers before attention differed at every threshold. The noise itself depends on the kernel: for one module it was 0.04 and 0.03,
+but 7e-13 with SSE. So no party can measure whether another's result will differ. Only a comparison with a tolerance could work, and a hash allows none.
+
 **Test.** `tests/unit/nn/test_portable_fingerprints.py`. `test_fingerprint_of_an_ill_conditioned_module_does_not_depend_on_the_last_bit` is expected to fail.

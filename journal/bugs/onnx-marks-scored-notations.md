@@ -16,7 +16,11 @@ the index or the refusal of `predict` for every text. The tests of the notations
 **Cost.** The file has 471 KB instead of 439 KB. On a loaded machine, 20,000 distinct timestamps took 0.42 to 0.50 s of processor time instead of 0.41 to 0.42 s,
 and 20,000 other texts 0.14 to 0.17 s instead of 0.21 s.
 
-**What remains.** Text above 1,000 characters stays marked, which [bounds a call's memory](onnx-text-memory.md). Category versions 1 to 3 have their own graph.
+**What remains.** Text above 1,000 characters stays marked, which [bounds a call's memory](onnx-text-memory.md).
+
+**Failed attempt.** Category versions 1 to 3 have their own graph. With the new rewrites applied to the typed texts that it marks, version 2 marked 1,073 of 15,243 texts
+instead of 1,484, but gave 47 a wrong index: a time like `09:30:00.000` is text there, and seconds in version 4. Of the texts still marked, 917 are not ASCII.
+Those versions compose characters (NFC), which the graph cannot do yet. They need rewrites of their own, which were not built.
 
 **Test.** `test_graph_scores_every_notation_that_predict_scores`, and `test_no_text_gets_another_index_than_in_predict`, which no longer accepts a marked row.
 `test_graph_of_an_earlier_release_scores_every_notation` is expected to fail.

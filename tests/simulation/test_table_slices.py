@@ -9,8 +9,8 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from duotrain.config.job import CategoricalSpec
 from duotrain.commit.ledger import Ledger
+from duotrain.config.job import CategoricalSpec
 from duotrain.coordinator.silos import checkpoint_pruner
 from duotrain.coordinator.silos.record_stream import SiloLink
 from duotrain.errors import DiskFullError

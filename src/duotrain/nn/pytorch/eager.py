@@ -76,7 +76,7 @@ class OperatorObserver(TorchDispatchMode):  # type: ignore[no-untyped-call]
         return result
 
 
-class ConstantObserver(OperatorObserver):
+class ConstantObserver(OperatorObserver):  # type: ignore[no-untyped-call]
     """Collects the operators' numeric arguments, and the values of small constant tensors."""
 
     def __init__(self) -> None:
