@@ -1,7 +1,6 @@
 # Flat memory and restart time on a long chain
 
-This entry concerns allocated memory. Under frequent faults, the resident size [still rises](release-check.md). That depends on the allocator and takes
-thousands of steps with 60 banks to show, so it has no test.
+This entry concerns allocated memory. Under frequent faults, the resident size [also rose](bugs/coordinator-keeps-freed-memory.md).
 
 ## Problem
 

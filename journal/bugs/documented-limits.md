@@ -6,7 +6,6 @@
 
 | Symptom | Cause, and what a fix needs | Test |
 |---|---|---|
-| A coordinator's resident size rises under faults | Its allocated bytes stay flat, and the allocator keeps freed pages. The test shows only that mechanism | `test_memory_of_a_burst_of_allocations_is_returned` |
 | An emptied bank with large sparse tables stops commits for 57 s | It replays a whole rotation of slices. The test counts the replayed steps | `test_emptied_bank_replays_at_most_two_intervals_before_the_next_commit` |
 
 An export of large sparse tables also blocked a bank's event loop for 10 s. Since 72f16f45 a thread writes it, which
