@@ -123,7 +123,7 @@ class Approver:
                         f"{name} has already approved run {run.id}; to decide on its amendment, "
                         f"run `duotrain {decision} {amendment.id}`"
                     )
-            if decision == "approve":
+            if decision == "approve" and not self._has_new_departures(run, proposal):
                 return None
             if not proposal.is_pending and not (
                 run.is_fetching and proposal is run.current_proposal
@@ -225,6 +225,12 @@ class Approver:
     def _list_departed_silos(self, run: Run, proposal: Proposal) -> tuple[str, ...]:
         is_amendment = proposal is not run.proposal
         return self._settings.list_departed_silos(run.submission) if is_amendment else ()
+
+    def _has_new_departures(self, run: Run, proposal: Proposal) -> bool:
+        """Return whether a bank has left since this party approved the pending `proposal`."""
+        stated_names = proposal.approvals[self._settings.name].departed_silos
+        current_names = self._list_departed_silos(run, proposal)
+        return proposal.is_pending and not set(current_names).issubset(stated_names)
 
     def _find_manual_reason(self, run: Run, assessment: Assessment) -> str:
         """A disclosure comes first, because an operator must know it before `approve`."""

@@ -91,9 +91,12 @@ class Executor:
         for run in index.list_runs():
             if run.stops and run.id not in self.running_ids | self._checked_stop_ids:
                 self._report_stop(run)
-        if self._settings.options.replica and self._store.synchronized_servers:
+        if self._settings.role == "silo" and self._store.synchronized_servers:
             for run in get_slot_holders(index.list_runs()).values():
-                self._publish_node_state(run, self._replica_name, "running")
+                # In a fetch, the coordinators may end once another replica has the model.
+                has_replicas = any(name == self._settings.name for name, _ in run.node_reports)
+                if self._settings.options.replica or (run.is_fetching and has_replicas):
+                    self._publish_node_state(run, self._replica_name, "running")
         # Every party starts the earliest assignments first, so no two wait for each other.
         for rank, (slot, run) in enumerate(get_slot_holders(index.list_runs()).items()):
             if run.id in self.running_ids or slot in self._occupied_slots.values():
@@ -293,14 +296,14 @@ class Executor:
             self._publish_outcome(run, "stopped", step)
 
     def _is_replica_fetching(self, run: Run, state: OutcomeState) -> bool:
-        """Return whether an outcome would end the fetch before a further replica has the model.
+        """Return whether an outcome would end the fetch before another replica has the model.
 
         The coordinators end once one replica of each bank has it, and are then started again.
         """
         if not run.is_fetching:
             return False
         if self._settings.role == "silo":
-            return bool(list_running_nodes(run, self._settings.name))
+            return bool(list_running_nodes(run, self._settings.name) - {self._replica_name})
         launch = self._get_files(run.id).read_launch()
         has_timed_out = launch is not None and time.time() > launch.time + FETCH_LINGER_SECONDS
         silo_names = set(run.submission.silos) & {name for name, _ in run.node_reports}

@@ -188,6 +188,7 @@ def _create_node(
         arguments = [SILO, *list_consents(settings, run)]
         values |= {"data": dataset.data, "validation": dataset.validation}
         values |= {"replica": options.replica, "max-upload-mbit": policy.max_upload_mbit}
+        values["linger"] = FETCH_LINGER_SECONDS if run.is_fetching else None
     elif name in (COORDINATOR, STANDBY):
         arguments = [settings.role]
         values["replica"] = 1 if name == STANDBY else None

@@ -37,7 +37,7 @@ class PendingAmendment(msgspec.Struct, frozen=True):
 
 
 class RunInfo(msgspec.Struct, kw_only=True):
-    """One run, as one party sees it. `state_dir` belongs to the first node of this machine.
+    """One run, as one party sees it. `state_dir` is that of this machine's first working node.
 
     Only a bank has a `model_digest` and `validation` metrics, once the run has finished.
     """

@@ -167,6 +167,13 @@ class Run:
             return f"{outcome.party} reports that step {outcome.step} had already been released"
         return ""
 
+    def describe_fetch_failure(self, party_name: str) -> str:
+        """Return why a server or `party_name` has failed in this fetch, or an empty string."""
+        for name in party_name, self.submission.orchestrator, self.submission.helper:
+            if (outcome := self.outcomes.get(name)) and outcome.state == "failed":
+                return f"the fetch has failed: {_quote_reasons(outcome)}"
+        return ""
+
     def _select(self, statement_type: type[_S]) -> Iterator[_S]:
         return (each for each in self._statements.values() if isinstance(each, statement_type))
 

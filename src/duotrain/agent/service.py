@@ -27,6 +27,7 @@ from duotrain.agent.run_list import (
 from duotrain.agent.runs import Run, get_slot_holders, plan_assignments
 from duotrain.agent.settings import AgentOptions, Settings
 from duotrain.agent.slots import SILO, get_layout
+from duotrain.agent.spare_nodes import select_listed_node
 from duotrain.agent.store import StatementStore
 from duotrain.agent.submitter import confirm_statements
 from duotrain.errors import ConfigError, DuotrainError, StorageError
@@ -152,7 +153,12 @@ class Agent:
             return
         runs, directory = store.index.list_runs(), settings.options.state_directory
         holder_ids = {run.id for run in get_slot_holders(runs).values()}
-        infos = [describe_run(run, directory, settings.node_names[0]) for run in runs]
+        infos = [
+            describe_run(
+                run, directory, select_listed_node(run, settings.name, settings.node_names)
+            )
+            for run in runs
+        ]
         released_steps = {}
         for run, info in zip(runs, infos, strict=True):
             files, is_running = get_run_files(directory, run.id), run.id in running_ids
@@ -174,6 +180,8 @@ class Agent:
                 short_id = run.current_proposal.id[:12]
                 fetch = f"the servers serve the model again; `duotrain reject {short_id}` ends that"
                 info.reason = notes.get(info.id) or fetch
+            elif run.has_fetch and not info.reason:
+                info.reason = run.describe_fetch_failure(settings.name)
         with contextlib.suppress(OSError):  # On a full disk, the next call writes again.
             content = msgspec.json.encode(RunList(server_names, infos, released_steps))
             write_atomically(directory / RUN_LIST_FILE_NAME, content, PRIVATE_MODE)

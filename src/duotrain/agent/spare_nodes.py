@@ -14,8 +14,9 @@ def get_replica_name(replica_index: int) -> str:
 
 
 def list_running_nodes(run: Run, party_name: str) -> set[str]:
-    """Return the nodes that have reported their start, and no end."""
-    return {each.node for each in _list_reports(run, party_name) if each.state == "running"}
+    """Return the nodes that have reported their start, and no end. An outcome ends replica 0."""
+    names = {each.node for each in _list_reports(run, party_name) if each.state == "running"}
+    return names - {get_replica_name(0)} if party_name in run.outcomes else names
 
 
 def has_spare_nodes(run: Run, party_name: str, reasons: dict[str, str]) -> bool:
@@ -30,6 +31,13 @@ def has_spare_nodes(run: Run, party_name: str, reasons: dict[str, str]) -> bool:
     layout = (run.assignment and run.assignment.layout) or Layout(1, (False, False))
     groups = list_node_groups(layout, run.submission.parties.index(party_name))
     return not any(map(failed_names.issuperset, groups))
+
+
+def select_listed_node(run: Run, party_name: str, node_names: list[str]) -> str:
+    """Return the first of `node_names` that has not failed, or the first if the run has failed."""
+    reports = _list_reports(run, party_name) if run.state != "failed" else []
+    failed_names = {each.node for each in reports if each.state == "failed"}
+    return next((name for name in node_names if name not in failed_names), node_names[0])
 
 
 def get_failure_reason(run: Run, party_name: str, reasons: dict[str, str]) -> str:

@@ -237,6 +237,7 @@ def start_silo(
             help="The most Mbit/s to upload. Default: the measured rate of the link.",
         ),
     ] = None,
+    linger: LingerOption = DEFAULT_LINGER_SECONDS,
     metrics: MetricsOption = None,
     verifies: VerifyOption = False,
 ) -> None:
@@ -245,7 +246,7 @@ def start_silo(
     from duotrain.data.preparation.object_store import is_s3_path
     from duotrain.silo.process import run_silo
 
-    options = _load_options(job, consortium, identity, state_directory, None, metrics)
+    options = _load_options(job, consortium, identity, state_directory, None, metrics, None, linger)
     options = dataclasses.replace(
         options,
         allows_gradient_sharing=allows_gradient_sharing,

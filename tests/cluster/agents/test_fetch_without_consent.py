@@ -45,5 +45,14 @@ def test_empty_silo_fetches_a_model_below_the_later_minimums(tmp_path):
         agents.wait_for_run(
             BETA, run_id, "finished", lambda each: each.model_digest == run.model_digest
         )
+        agents.wait_for_run("north", run_id, "finished", lambda each: not each.reason)
+
+        # Replica 0 has the model, so the coordinators may end before replica 1 has connected.
+        agents.start_agent(replica := f"{BETA}.1", "--replica", "1")
+        agents.wait_for_run(replica, run_id, "finished", lambda each: "lacks" in each.reason)
+        agents.amend_run(run_id)
+        agents.wait_for_run(
+            replica, run_id, "finished", lambda each: each.model_digest == run.model_digest
+        )
         (rejected_id,) = agents.submit_job(JOB | {"seed": 2})
         assert "effective step" in agents.wait_for_run(BETA, rejected_id, "rejected").reason

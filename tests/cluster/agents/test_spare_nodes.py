@@ -1,6 +1,7 @@
 """Real agents, when a node with a spare fails or a bank leaves in mid-run."""
 
 import signal
+from pathlib import Path
 
 import pytest
 
@@ -50,6 +51,18 @@ def test_fetch_gives_replica_one_the_model(agents):
     agents.wait_for_run("north", run_id, "finished", lambda run: not run.reason)
 
 
+def test_fetch_that_a_servers_policy_refuses_shows_the_refusal(agents):
+    agents.start_agents()
+    (run_id,) = agents.submit_job()
+    for name in *SERVERS, ALPHA, BETA:
+        agents.wait_for_run(name, run_id, "finished")
+    agents.write_policy("south", max_steps=1)
+    wait_until(lambda: "reloaded" in (agents.directory / "south.log").read_text(), "reload")
+    agents.amend_run(run_id)
+    for name in BETA, "north":
+        agents.wait_for_run(name, run_id, "finished", lambda run: "max_steps is 1" in run.reason)
+
+
 @pytest.mark.parametrize("node_name", ["worker-0", "coordinator"])
 def test_run_finishes_without_a_failed_node_of_a_server(agents, node_name):
     has_standby = node_name == "coordinator"
@@ -61,7 +74,9 @@ def test_run_finishes_without_a_failed_node_of_a_server(agents, node_name):
     (files.path / node_name / LOCK_FILE_NAME).mkdir(parents=True)  # The node cannot open it.
     api.approve_runs(run_id, agents.get_state_directory(BETA))
     digest = agents.wait_for_run(BETA, run_id, "finished").model_digest
-    agents.wait_for_run("north", run_id, "finished")
+    run = agents.wait_for_run("north", run_id, "finished")
+    assert Path(run.state_dir).name == ("standby" if has_standby else "coordinator")
+    assert run.committed_step == agents.wait_for_run(BETA, run_id, "finished").committed_step
     assert list(files.read_failures(0)) == [node_name]
     assert digest == agents.compute_reference_digest(agents.directory / "job.toml")
 

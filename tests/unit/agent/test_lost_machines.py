@@ -127,6 +127,29 @@ def test_fetch_waits_for_every_replica(files, store, first_state, second_state):
     assert (run.state, run.is_fetching) == ("finished", False)
 
 
+@pytest.mark.parametrize("state", ["finished", "failed"])
+@pytest.mark.parametrize("replica_indexes", [(0, 1), (1,)])
+def test_fetch_waits_for_replica_zero_if_it_is_connected(files, store, replica_indexes, state):
+    run_id = start_fetch(files, store)
+    for index in replica_indexes * 2:
+        reconcile_machine(files, store, run_id, ALPHA, replica=index)
+    reconcile_machine(files, store, run_id, ALPHA, "finished", replica=1)
+    for name in BETA, "north", "south":
+        run = reconcile_machine(files, store, run_id, name, "finished")
+    assert run.is_fetching == (0 in replica_indexes)
+    assert not reconcile_machine(files, store, run_id, ALPHA, state).is_fetching
+
+
+def test_servers_wait_for_a_replica_that_starts_after_its_banks_outcome(files, store):
+    run_id = start_fetch(files, store)
+    reconcile_machine(files, store, run_id, ALPHA, "finished")
+    reconcile_machine(files, store, run_id, ALPHA, replica=1)
+    reconcile_machine(files, store, run_id, ALPHA, "finished")
+    assert "north" not in reconcile_machine(files, store, run_id, "north", "finished").outcomes
+    reconcile_machine(files, store, run_id, ALPHA, "finished", replica=1)
+    assert "north" in reconcile_machine(files, store, run_id, "north", "finished").outcomes
+
+
 def test_servers_end_a_fetch_whose_replica_is_lost(files, store):
     run_id = start_fetch(files, store)
     reconcile_machine(files, store, run_id, ALPHA, replica=1)
@@ -150,6 +173,26 @@ def test_remaining_parties_amend_a_run_after_a_bank_has_left(files, store):
     run = store.index.find_run(run_id)
     assert run.table.release_step == 10
     assert "without this bank" in gamma_settings.describe_run_difference(run)
+
+
+def test_party_that_approved_before_the_departure_can_approve_again(files, store):
+    def approve_amendment(name):
+        approver = Approver(files.load_settings(name), store)
+        approver._assessments[run_id] = Assessment(), 0.0
+        approve_runs(approver, amendment_id)
+        return len(store.log.keys)
+
+    files.write_consortium([ALPHA, BETA, GAMMA])
+    run_id = submit_run(files, store)
+    publish_approvals(files, store, run_id, run_id, (*PARTIES, GAMMA))
+    amendment = Amendment(party=ALPHA, run_id=run_id, release_step=10)
+    amendment_id = publish_statement(files, store, amendment)
+    assert approve_amendment(BETA) == approve_amendment(BETA)
+    files.write_consortium([ALPHA, BETA])
+    for name in PARTIES:
+        assert store.index.find_run(run_id).table.release_step is None
+        assert approve_amendment(name) == approve_amendment(name)
+    assert store.index.find_run(run_id).table.release_step == 10
 
 
 @given(
