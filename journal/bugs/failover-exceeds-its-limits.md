@@ -1,6 +1,7 @@
 # Failover and recovery can exceed their time limits
 
-**Status.** Open, except for the empty server after 200,000 steps, which [the backfill](../backfill.md) fixed, the healed partition, the silent link and the busy loop.
+**Status.** Open, except for the healed partition, the silent link of a bank with a spare replica, and the busy loop. [The backfill](../backfill.md) fixed the empty server
+after 200,000 steps, but could lose records and is gone, so that restart takes 7 to 9 s.
 
 **Found by.** The promise checker, on separate machines.
 

@@ -27,7 +27,7 @@ A sixth took 2.74 s, 7 s after the spare had stalled.
 **Cost.** A stall of 1.4 to 2.5 s now costs a retry, and so does each further bank whose stall begins over 0.4 s later. No simulated gap got longer:
 two banks that are cut 0.9 s apart take two retries and 2.5 to 2.7 s, against one retry and 3.6 to 3.9 s.
 
-**Test.** `tests/simulation/test_failover.py::test_failover_from_a_silent_link_takes_under_2_seconds`.
+**Test.** `tests/simulation/test_failover.py::test_failover_from_a_silent_link_takes_under_2_seconds`. `tests/simulation/test_pauses.py::test_deferral_after_a_silent_link_takes_under_2_seconds` is expected to fail.
 
 An earlier attempt was reverted because `tests/simulation/test_pauses.py` required that a partition of 2 s causes no abort despite a replica. A link cannot be both
 tolerated for 2 s and replaced within 2 s. With a replica, those tests now tolerate 1.2 s, count the exact retries, and limit the gap to 2 s instead of 3.5 s.

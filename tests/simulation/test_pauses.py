@@ -250,6 +250,17 @@ def test_replica_takes_over_before_a_partition_of_2_seconds_ends(network):
     assert outcome.longest_gap_seconds < 2
 
 
+@pytest.mark.xfail(
+    reason="without a spare replica, the timeout of a stalled connection is at least 1.5 s",
+    strict=True,
+    raises=AssertionError,
+)
+@each_network
+def test_deferral_after_a_silent_link_takes_under_2_seconds(network):
+    outcome = simulate_partition("defer", network, [Pause(NAMES[1], 3, 10)])
+    assert outcome.longest_gap_seconds < 2
+
+
 @each_network
 def test_short_partition_causes_no_abort_if_the_spare_has_stalled_too(network):
     """Two replicas on one overloaded uplink must not take turns."""
