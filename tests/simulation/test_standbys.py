@@ -460,8 +460,8 @@ def test_standby_stores_every_bank_that_reported_a_failed_range_check():
         run.wait_until(lambda: errors.keys() == run.nodes.keys())
         for node in run.world.coordinators:
             content = node.image.read_durable_file(FAILED_CHECK_FILE_NAME)
-            _, first_name, _, later_names = msgspec.msgpack.decode(remove_checksum(content))
-            assert {first_name, *later_names} >= {"bank-000", "bank-001"}, node.name
+            *_, reports = msgspec.msgpack.decode(remove_checksum(content))
+            assert {name for _, name, _ in reports} >= {"bank-000", "bank-001"}, node.name
 
 
 def run_random_faults(seed):

@@ -186,15 +186,11 @@ class Coordinator:
         return self._disk_faults.is_disk_full
 
     def get_outcome(self) -> RunOutcome:
-        return RunOutcome(
-            self._node.range_checks.file.find_own_failure(), self._node.shutdown.find_run_end()
-        )
+        checks, run_end = self._node.range_checks.file, self._node.shutdown.find_run_end()
+        return RunOutcome(checks.find_own_failure(), run_end, checks.find_own_clearing())
 
     def adopt_outcome(self, outcome: RunOutcome) -> None:
-        if outcome.failed_check is not None:
-            failure, reporter_names = outcome.failed_check
-            for name in reporter_names:
-                self._node.range_checks.record_failure(failure, name)
+        self._node.range_checks.adopt_checks(outcome.failed_check, outcome.cleared_check)
 
     async def serve_run(self) -> None:
         """Return when the coordinator may exit."""

@@ -12,7 +12,13 @@ from duotrain.config.run_table import RunId
 from duotrain.coordinator.silos.record_stream import SiloLink
 from duotrain.monitoring.monitor import Monitor
 from duotrain.net.connection import Connection
-from duotrain.protocol.messages import Attempt, CheckShare, ChecksPassed, FailedCheck
+from duotrain.protocol.messages import (
+    Attempt,
+    CheckShare,
+    ChecksPassed,
+    FailedCheck,
+    ReportedFailure,
+)
 from duotrain.ring.types import Words
 from duotrain.runtime.failed_checks import FailedCheckFile
 from duotrain.runtime.links import ExclusiveLink
@@ -46,6 +52,11 @@ class RangeChecks:
         if self.file.record_failure(failure, reporter_name):
             self._peer.send(failure)
         self._changes.notify()  # A standby also gets each further reporter_name.
+
+    def adopt_checks(self, failed: ReportedFailure | None, cleared: ReportedFailure | None) -> None:
+        if self.file.adopt_checks(failed, cleared):
+            self._peer.send(self.file.failure)
+        self._changes.notify()
 
     def handle_result(self, silo: Connection, result: ChecksPassed | FailedCheck) -> None:
         if isinstance(result, ChecksPassed):

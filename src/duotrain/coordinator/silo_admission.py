@@ -124,12 +124,14 @@ class SiloAdmission:
         def is_admissible() -> bool:
             return name in self._cleared_names or self._node.shutdown.has_ended
 
-        if silo.hello.cleared_check_index >= failure.index:
+        attempts, hello = self._node.range_checks.file.list_required_attempts(name), silo.hello
+        has_attempt = not attempts or not set(attempts).isdisjoint(hello.cleared_attempts)
+        if hello.cleared_check_index >= failure.index and has_attempt:
             self._cleared_names.add(name)
             changes.notify()
         await changes.wait_with_timeout(is_admissible, CLEARED_REPLICA_TIMEOUT_SECONDS)
         if not is_admissible() and not silo.is_closed:
-            silo.send(messages.UnclearedCheck(failure.index))
+            silo.send(messages.UnclearedCheck(failure.index, failure.failed_attempt))
             self._node.range_checks.handle_result(silo, failure)
 
     def disconnect_silos(self) -> None:

@@ -5,7 +5,7 @@ the messages that carry an attempt's tensors to and from the workers.
 """
 
 import enum
-from typing import Annotated, Literal
+from typing import Annotated, Literal, NamedTuple
 
 import msgspec
 
@@ -34,6 +34,9 @@ WaitCause = Literal["", "validation", "approval", "failures"]
 
 Index = Annotated[int, msgspec.Meta(ge=0, lt=2**62)]
 """An index or a count from another party."""
+
+FailedAttemptId = Annotated[bytes, msgspec.Meta(max_length=64)]
+"""Distinguishes the failed checks at one record index. It is empty if it is unknown."""
 
 SeedKey = Annotated[bytes, msgspec.Meta(min_length=SEED_BYTES, max_length=SEED_BYTES)]
 
@@ -105,9 +108,21 @@ class FailedCheck(BaseMessage, frozen=True):
 
     index: Index
     reason: PrintableText
+    failed_attempt: FailedAttemptId = b""
 
     def __post_init__(self) -> None:
         escape_reason(self)
+
+
+class FailureReport(NamedTuple):
+    """A party's FailedCheck, which a node received after clearing_count clearings."""
+
+    clearing_count: Index
+    reporter_name: str
+    failed_attempt: FailedAttemptId
+
+
+ReportedFailure = tuple[FailedCheck, frozenset[FailureReport]]
 
 
 class ModelExport(msgspec.Struct, frozen=True):
@@ -155,6 +170,7 @@ class UnclearedCheck(BaseMessage, frozen=True):
     """Coordinator to a silo: its bank reported a FailedCheck at `index`, and has not cleared it."""
 
     index: Index
+    failed_attempt: FailedAttemptId = b""
 
 
 class SiloHello(BaseMessage, frozen=True):
@@ -187,6 +203,8 @@ class SiloHello(BaseMessage, frozen=True):
     """The hash of the first record of the chain of head, or empty if unknown."""
     cleared_check_index: int = 0
     """The record index of the failed check that this replica's operator cleared last, or 0."""
+    cleared_attempts: tuple[FailedAttemptId, ...] = ()
+    """The attempts whose failed checks it has cleared at that index."""
     served_steps: StepRange | None = None
     """The first and the last step for which this process got an attempt, under `defer`."""
 

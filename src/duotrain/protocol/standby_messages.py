@@ -11,10 +11,10 @@ import msgspec
 from duotrain.commit.replication.messages import PrintableText, escape_reason
 from duotrain.protocol.messages import (
     BaseMessage,
-    FailedCheck,
     FinalPlan,
     Index,
     PeerHello,
+    ReportedFailure,
     RunEnded,
 )
 
@@ -122,9 +122,9 @@ class ChainComparison(BaseMessage, frozen=True):
 class RunOutcome(msgspec.Struct, frozen=True):
     """The state beside the chain that a server's next active coordinator needs."""
 
-    failed_check: tuple[FailedCheck, tuple[str, ...]] | None = None
-    """With the name of each party that reported it."""
+    failed_check: ReportedFailure | None = None
     run_end: RunEnded | None = None
+    cleared_check: ReportedFailure | None = None
 
 
 class FollowRequest(BaseMessage, frozen=True):

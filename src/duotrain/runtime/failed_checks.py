@@ -13,7 +13,7 @@ from typing import NamedTuple
 from duotrain.config.run_table import RunId
 from duotrain.errors import ConfigError, CorruptFileError, DiskFullError, StorageError, quote_claim
 from duotrain.monitoring.monitor import Monitor
-from duotrain.protocol.messages import Attempt, FailedCheck
+from duotrain.protocol.messages import Attempt, FailedCheck, FailureReport, ReportedFailure
 from duotrain.storage.atomic_file import PRIVATE_MODE, sync_path
 from duotrain.storage.state_directory import (
     LOCK_FILE_NAME,
@@ -35,7 +35,8 @@ class _Content(NamedTuple):
     failure: FailedCheck
     reporter_name: str
     run_id: RunId = RunId()
-    later_reporter_names: tuple[str, ...] = ()
+    reports: frozenset[FailureReport] = frozenset()
+    """Includes those of the cleared failures at the same record index."""
 
 
 def read_failed_check(
@@ -49,8 +50,13 @@ def read_failed_check(
     return None if content is None else (content.failure, content.reporter_name)
 
 
-def _list_reporters(content: _Content) -> tuple[str, ...]:
-    return tuple(sorted({content.reporter_name, *content.later_reporter_names}))
+def _get_reports(content: _Content) -> frozenset[FailureReport]:
+    """A file of release 0.3.0 has only reporter_name."""
+    return content.reports or frozenset([FailureReport(0, content.reporter_name, b"")])
+
+
+def _count_clearings(cleared: ReportedFailure | None) -> int:
+    return 1 + max(cleared[1]).clearing_count if cleared else 0
 
 
 def _get_file(state_directory: Path) -> StateFile[_Content]:
@@ -91,7 +97,7 @@ def _remove_failure_files(state_directory: Path) -> bool:
 
 
 class FailedCheckFile:
-    """Holds the failure with the lowest record index."""
+    """Holds the failure with the lowest record index, and the failure that was cleared last."""
 
     def __init__(
         self, state_directory: Path, monitor: Monitor, get_run_id: Callable[[], RunId] = RunId
@@ -102,27 +108,54 @@ class FailedCheckFile:
         self._file = _get_file(state_directory)
         self._monitor = monitor
         self._run_id = RunId()
-        self._later_reporter_names: tuple[str, ...] = ()
+        self._reports: frozenset[FailureReport] = frozenset()
         self.cleared_index = read_cleared_index(state_directory)
         cleared_path = state_directory / f"{_CLEARED_PREFIX}{self.cleared_index}"
         self._cleared = StateFile(cleared_path, _Content).read_cached_value()
         if stored := _read_content(state_directory, monitor.party_name, get_run_id()):
-            self.failure, self._reporter_name, self._run_id, self._later_reporter_names = stored
+            self.failure, self._reporter_name, self._run_id, _ = stored
+            self._reports = _get_reports(stored)
         elif get_run_id().run_hash:
             # Another run's file would count again if this node lost its chain or head.
             _remove_failure_files(state_directory)
 
     def record_failure(self, failure: FailedCheck, reporter_name: str) -> bool:
         """Store and log the failure and return True, unless it or an earlier one is known."""
+        cleared = self.find_own_clearing()
+        reports = self._reports
+        if cleared and cleared[0].index == failure.index:
+            reports |= cleared[1]
+        key = reporter_name, failure.failed_attempt
+        if all(key != (report.reporter_name, report.failed_attempt) for report in reports):
+            reports |= {FailureReport(_count_clearings(cleared), *key)}
+        return self._store_failure(failure, reporter_name, reports)
+
+    def adopt_checks(self, failed: ReportedFailure | None, cleared: ReportedFailure | None) -> bool:
+        """Merge the state of this server's other coordinator. Return whether `failed` is new."""
+        own = self.find_own_clearing()
+        if cleared and _count_clearings(cleared) >= _count_clearings(own):
+            failure, reports = cleared
+            if own and _count_clearings(cleared) == _count_clearings(own):
+                failure, reports = min(own[0], failure, key=lambda x: x.index), own[1] | reports
+            if (failure, reports) != own:
+                name, self.cleared_index = max(reports).reporter_name, failure.index
+                self._cleared = _Content(failure, name, self._get_run_id(), reports)
+                with contextlib.suppress(OSError, StorageError):
+                    _write_cleared_file(self._file.path.parent, self._cleared)
+        if failed is None:
+            return False
+        failure, reports = failed
+        newest = max(reports, key=lambda x: (x.failed_attempt == failure.failed_attempt, x))
+        return self._store_failure(failure, newest.reporter_name, self._reports | reports)
+
+    def _store_failure(
+        self, failure: FailedCheck, reporter_name: str, reports: frozenset[FailureReport]
+    ) -> bool:
+        previous_reports, self._reports = self._reports, reports
         if self.failure is not None and self.failure.index <= failure.index:
-            if reporter_name not in (self._reporter_name, *self._later_reporter_names):
-                self._later_reporter_names += (reporter_name,)
+            if reports != previous_reports:
                 self._write_failure(self.failure)
             return False
-        if self.failure is not None:
-            self._later_reporter_names += (self._reporter_name,)
-        elif self._cleared and self._cleared.failure.index == failure.index:
-            self._later_reporter_names = _list_reporters(self._cleared)
         self.failure, self._reporter_name = failure, reporter_name
         self._monitor.record_event(
             "failed_check", index=failure.index, party=reporter_name, reason=failure.reason
@@ -132,7 +165,7 @@ class FailedCheckFile:
         return True
 
     def _write_failure(self, failure: FailedCheck) -> None:
-        content = _Content(failure, self._reporter_name, self._run_id, self._later_reporter_names)
+        content = _Content(failure, self._reporter_name, self._run_id, self._reports)
         try:
             self._file.replace_value(content)
         except StorageError:
@@ -143,18 +176,41 @@ class FailedCheckFile:
                 path.with_name(f"{path.name}.{failure.index}.{run_text}").touch(PRIVATE_MODE)
                 sync_path(path.parent)
 
-    def find_cleared_failure(self, reporter_name: str) -> FailedCheck | None:
-        """Return this run's failure that was cleared last, if `reporter_name` had reported it."""
+    def find_own_clearing(self) -> ReportedFailure | None:
+        """Return this run's failure that was cleared last."""
         cleared = self._cleared
         if cleared is None or cleared.run_id.differs_from(self._get_run_id()):
             return None
-        return cleared.failure if reporter_name in _list_reporters(cleared) else None
+        return cleared.failure, _get_reports(cleared)
 
-    def find_own_failure(self) -> tuple[FailedCheck, tuple[str, ...]] | None:
-        """Return the failure and its reporters, unless the file has turned out as another run's."""
+    def find_cleared_failure(self, reporter_name: str) -> FailedCheck | None:
+        """Return the failure of `find_own_clearing`, if `reporter_name` had reported it."""
+        cleared = self.find_own_clearing()
+        if cleared is None or all(x.reporter_name != reporter_name for x in cleared[1]):
+            return None
+        attempt = min(self.list_required_attempts(reporter_name), default=b"")
+        return FailedCheck(cleared[0].index, cleared[0].reason, attempt)
+
+    def list_required_attempts(self, reporter_name: str) -> list[bytes]:
+        """Return the known attempts of the party's newest cleared reports. It must clear one."""
+        reports = _get_reports(self._cleared) if self._cleared else frozenset()
+        own_reports = [report for report in reports if report.reporter_name == reporter_name]
+        count = max((report.clearing_count for report in own_reports), default=0)
+        return [
+            report.failed_attempt
+            for report in own_reports
+            if report.clearing_count == count and report.failed_attempt
+        ]
+
+    def list_cleared_attempts(self) -> tuple[bytes, ...]:
+        reports = _get_reports(self._cleared) if self._cleared else frozenset()
+        return tuple(sorted(report.failed_attempt for report in reports))
+
+    def find_own_failure(self) -> ReportedFailure | None:
+        """Return the failure and its reports, unless the file has turned out as another run's."""
         if self.failure is None or self._run_id.differs_from(self._get_run_id()):
             return None
-        return self.failure, (self._reporter_name, *self._later_reporter_names)
+        return self.failure, self._reports
 
     def describe_failure(self) -> str:
         return quote_claim(self._reporter_name, self.failure.reason) if self.failure else ""
@@ -176,14 +232,18 @@ def clear_failed_check(state_directory: Path) -> bool:
     with translate_os_errors(state_directory / FAILED_CHECK_FILE_NAME):
         DirectoryLock(state_directory).release()  # A running node would still have it in memory.
         if content := _read_content(state_directory, "", RunId()):
-            for path in _find_cleared_indexes(state_directory):
-                path.unlink()
-            cleared_path = state_directory / f"{_CLEARED_PREFIX}{content.failure.index}"
-            cleared_path.touch(PRIVATE_MODE)
-            sync_path(state_directory)
-            with contextlib.suppress(DiskFullError):
-                StateFile(cleared_path, _Content).replace_value(content)
+            _write_cleared_file(state_directory, content)
     return _remove_failure_files(state_directory)
+
+
+def _write_cleared_file(state_directory: Path, content: _Content) -> None:
+    cleared_path = state_directory / f"{_CLEARED_PREFIX}{content.failure.index}"
+    for path in _find_cleared_indexes(state_directory):
+        path.unlink()
+    cleared_path.touch(PRIVATE_MODE)
+    sync_path(state_directory)
+    with contextlib.suppress(DiskFullError):
+        StateFile(cleared_path, _Content).replace_value(content)
 
 
 def read_cleared_index(state_directory: Path) -> int:

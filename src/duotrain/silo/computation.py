@@ -160,6 +160,8 @@ class SiloComputation:
         elif isinstance(event, RangeExceeded) and not event.is_streamed_step:
             # A worker can see this even if the attempt is closed.
             index = self._announced.get_index(event.attempt_id)
-            self._node.checks.report_failure(messages.FailedCheck(index, event.reason))
+            self._node.checks.report_failure(
+                messages.FailedCheck(index, event.reason, event.attempt_id)
+            )
         elif self._attempts:
             self._attempts.handle_executor_event(event)

@@ -88,7 +88,7 @@ class OpenAttempts:
         except HaltError as error:
             self._node.exit_gate.request_exit(error)
         except RangeError as error:
-            self._node.checks.report_failure(messages.FailedCheck(spec.index, str(error)))
+            self._node.checks.report_failure(messages.FailedCheck(spec.index, str(error), spec.id))
         except Exception as error:
             if isinstance(error, StorageError) and not is_transient_error(error):
                 self._node.exit_gate.request_exit(error)  # As a Failure, it would halt every node.

@@ -225,6 +225,7 @@ class Silo:
             setup_hash=follower.heads.setup_hash,
             state_origin=follower.state.origin,
             cleared_check_index=self._node.checks.file.cleared_index,
+            cleared_attempts=self._node.checks.file.list_cleared_attempts(),
             served_steps=self._plans.served_steps,
         )
 

@@ -55,7 +55,7 @@ class CheckOpener:
         if (other_share := self._shares[1 - server_index].pop(header, None)) is None:
             self._shares[server_index][header] = share
         elif reason := find_failed_check(self._model, header.kind, share + other_share):
-            self.report_failure(FailedCheck(header.index, reason))
+            self.report_failure(FailedCheck(header.index, reason, header.attempt_id))
         elif self.file.failure is None or header.index < self.file.failure.index:
             self._broadcast(ChecksPassed(header.attempt_id))
 

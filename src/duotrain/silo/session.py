@@ -193,9 +193,9 @@ class SiloSession:
             case messages.Waiting(names, cause):
                 names = replace_unknown_names(names, connection, node.options.consortium)
                 node.status.record_names(connection.peer_name, names, cause)
-            case messages.UnclearedCheck(index):
+            case messages.UnclearedCheck(index, failed_attempt):
                 reason = f"{connection.peer_name} says that this bank has not cleared a range check"
-                node.checks.report_failure(messages.FailedCheck(index, reason))
+                node.checks.report_failure(messages.FailedCheck(index, reason, failed_attempt))
             case messages.DiskFault():
                 publish_disk_fault(node.monitor, connection.peer_name, message)
             case messages.SetupVersion(setup_version) if self._computation.context is None:

@@ -121,7 +121,6 @@ def test_emptied_reporter_fetches_the_model_that_was_released_after_a_clearing(t
             assert not (run.get_state_directory(name) / FAILED_CHECK_FILE_NAME).exists()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a clearing names only the index")
 def test_earlier_clearing_does_not_count_for_a_repeated_failure(tmp_path):
     """Each bank's replica with the first clearing is down during the second failure."""
     table = create_table(200)

@@ -61,3 +61,33 @@ def test_clear_failure_removes_every_failure_on_a_full_disk(tmp_path):
     record_on_full_disk(tmp_path, FAILURE)
     assert clear_failed_check(tmp_path)
     assert FailedCheckFile(tmp_path, mock.Mock()).failure is None
+
+
+def report_and_clear(directory, *reports):
+    """Each report is a reporter's name and an attempt ID. Return the reopened file."""
+    directory.mkdir(exist_ok=True)
+    (directory / LOCK_FILE_NAME).touch()
+    file = FailedCheckFile(directory, mock.Mock())
+    for name, attempt_id in reports:
+        file.record_failure(FailedCheck(3, "a weight is too large", attempt_id), name)
+    assert clear_failed_check(directory)
+    return FailedCheckFile(directory, mock.Mock())
+
+
+def test_each_bank_must_clear_an_attempt_of_its_newest_reports(tmp_path):
+    report_and_clear(tmp_path, ("bank-a", b"1"), ("bank-b", b"1"))
+    file = report_and_clear(tmp_path, ("bank-a", b"2"), ("bank-a", b"3"), ("bank-a", b"1"))
+    assert sorted(file.list_required_attempts("bank-a")) == [b"2", b"3"]
+    assert file.list_required_attempts("bank-b") == [b"1"]
+    assert file.find_cleared_failure("bank-c") is None
+
+
+@pytest.mark.parametrize("order", [1, -1])
+def test_both_coordinators_keep_the_later_clearing(tmp_path, order):
+    earlier = report_and_clear(tmp_path / "standby", ("bank-a", b"1"))
+    report_and_clear(tmp_path / "active", ("bank-a", b"1"))
+    first, second = [earlier, report_and_clear(tmp_path / "active", ("bank-a", b"2"))][::order]
+    first.adopt_checks(None, second.find_own_clearing())
+    second.adopt_checks(None, first.find_own_clearing())
+    for directory in tmp_path.iterdir():
+        assert FailedCheckFile(directory, mock.Mock()).list_required_attempts("bank-a") == [b"2"]

@@ -72,14 +72,12 @@ class LogFollower:
 
     def get_outcome(self) -> standby.RunOutcome:
         run_end = self._run_end if self.has_ended else None
-        return standby.RunOutcome(self._failed_checks.find_own_failure(), run_end)
+        checks = self._failed_checks
+        return standby.RunOutcome(checks.find_own_failure(), run_end, checks.find_own_clearing())
 
     def adopt_outcome(self, outcome: standby.RunOutcome) -> None:
         """As at the active coordinator, the helper keeps only a final end in `end_file`."""
-        if outcome.failed_check is not None:
-            failure, reporter_names = outcome.failed_check
-            for name in reporter_names:
-                self._failed_checks.record_failure(failure, name)
+        self._failed_checks.adopt_checks(outcome.failed_check, outcome.cleared_check)
         if (run_end := outcome.run_end) and run_end.record_hash == self._ledger.head_hash:
             self._run_end = run_end
             if run_end.is_final or self._is_orchestrator:
