@@ -23,7 +23,7 @@ from duotrain.coordinator.node import CoordinatorNode
 from duotrain.coordinator.range_checks import RangeChecks
 from duotrain.coordinator.session import PeerSession, limit_reported_step
 from duotrain.coordinator.shutdown import Shutdown
-from duotrain.coordinator.silo_admission import SiloAdmission
+from duotrain.coordinator.silo_admission import SiloAdmission, get_halt_timeout
 from duotrain.coordinator.standby.failover import Failover, ObsoleteChainError
 from duotrain.coordinator.standby.role_server import RoleServer, listen_as_coordinator
 from duotrain.coordinator.standby.terms import create_sole_role
@@ -50,7 +50,7 @@ from duotrain.runtime.links import ExclusiveLink, open_endpoint
 from duotrain.runtime.mailbox import Mailboxes
 from duotrain.runtime.module_record import check_module_record
 from duotrain.runtime.options import NodeOptions
-from duotrain.system.concurrency import Notifier, run_first, run_to_completion
+from duotrain.system.concurrency import Notifier, run_all, run_first, run_to_completion
 from duotrain.training.model import SplitModel
 from duotrain.training.schedule import describe_last_model
 
@@ -175,6 +175,7 @@ class Coordinator:
         self._session: PeerSession | None = None
         self._sole_roles = RoleServer(options.consortium)
         self._initial_record_count = ledger.record_count
+        self._halt_message: messages.Finish | None = None
 
     async def run(self) -> None:
         """Run as the sole coordinator of a server."""
@@ -184,6 +185,10 @@ class Coordinator:
     @property
     def is_disk_full(self) -> bool:
         return self._disk_faults.is_disk_full
+
+    @property
+    def is_halted(self) -> bool:
+        return self._halt_message is not None
 
     def get_outcome(self) -> RunOutcome:
         checks, run_end = self._node.range_checks.file, self._node.shutdown.find_run_end()
@@ -247,16 +252,17 @@ class Coordinator:
 
         Only the orchestrator awaits late silos, because it repeats the helper's halt.
         """
-        node = self._node
+        node, self._halt_message = self._node, message
         failure = node.range_checks.file.failure  # The silo's report may be in flight.
         self._admission.announce_halt([failure, message] if failure else [message])
         node.peer.send(message)
-        if not node.shutdown.has_ended:  # A worker then discards the end of a rolled-back run.
-            node.workers.report_progress(node.monitor.committed_step, node.monitor.head_index)
-        node.workers.broadcast(message)
-        if node.server_index == 0:
-            with contextlib.suppress(asyncio.CancelledError):  # The halt remains the exit's cause.
-                await self._admission.wait_for_late_silos()
+        # With it, a worker discards the end of a rolled-back run.
+        progress = messages.Progress(node.monitor.committed_step, node.monitor.head_index)
+        node.workers.announce_halt([message] if node.shutdown.has_ended else [progress, message])
+        waits = [] if node.server_index else [self._admission.wait_for_late_silos()]
+        waits.append(node.workers.wait_for_late_workers(get_halt_timeout(node.options)))
+        with contextlib.suppress(asyncio.CancelledError):  # The halt remains the exit's cause.
+            await run_all(waits)
 
     async def accept_connection(self, connection: Connection) -> None:
         node = self._node
@@ -269,6 +275,8 @@ class Coordinator:
                 if (previous := node.peer.connection) and _outranks_peer(connection, previous):
                     previous.close()
                 await node.peer.claim(connection)
+                if self._halt_message is not None:
+                    connection.send(self._halt_message)
                 node.changes.notify()
             case messages.CopyHello() if connection.peer_name == node.other_server.name:
                 if self._session is not None:

@@ -18,12 +18,18 @@ from duotrain.monitoring.wait_report import (
 from duotrain.net.connection import Connection
 from duotrain.protocol import messages
 from duotrain.protocol.failures import RunHalted
+from duotrain.runtime.options import NodeOptions
 from duotrain.system.concurrency import run_first
 
 HALT_TIMEOUT_SECONDS = 5.0
 """Covers a reconnection's backoff and handshake at any round trip below about a second."""
 CLEARED_REPLICA_TIMEOUT_SECONDS = 10.0
 """A replica that missed its bank's failed check waits this long for one that has cleared it."""
+
+
+def get_halt_timeout(options: NodeOptions) -> float:
+    """Return how many seconds a halted coordinator waits for a node that is not connected."""
+    return min(options.linger_seconds, HALT_TIMEOUT_SECONDS)
 
 
 class SiloAdmission:
@@ -79,10 +85,9 @@ class SiloAdmission:
 
     async def wait_for_late_silos(self) -> None:
         """After `announce_halt`. A replica that misses it would wait for the servers forever."""
-        options, keys = self._node.options, self._node.shutdown.get_expected_replicas()
+        keys = self._node.shutdown.get_expected_replicas()
         await self._node.changes.wait_with_timeout(
-            lambda: keys <= self._informed_replicas,
-            min(options.linger_seconds, HALT_TIMEOUT_SECONDS),
+            lambda: keys <= self._informed_replicas, get_halt_timeout(self._node.options)
         )
 
     async def _repeat_halt(self, connection: Connection) -> None:

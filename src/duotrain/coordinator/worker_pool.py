@@ -51,6 +51,8 @@ class WorkerPool:
         self._forwarder = WaitForwarder()
         self._reported_steps: list[messages.Progress | None] = [None] * worker_count
         self._run_end: messages.RunEnded | None = None
+        self._halt_messages: list[messages.BaseMessage] = []
+        self._informed_indexes: set[int] = set()
         self._message_count = 0
         self._retained_id = self._top_up_id = b""
 
@@ -126,6 +128,19 @@ class WorkerPool:
                 self._reported_steps[index] = progress
                 link.send(progress)
 
+    def announce_halt(self, halt_messages: list[messages.BaseMessage]) -> None:
+        """Send them to each connected worker, and from now on to each that connects."""
+        self._halt_messages = halt_messages
+        self._informed_indexes = {i for i, link in enumerate(self.links) if link.is_connected}
+        for message in halt_messages:
+            self.broadcast(message)
+
+    async def wait_for_late_workers(self, timeout_seconds: float) -> None:
+        """After `announce_halt`. A worker that misses it would wait for its coordinator forever."""
+        await self._changes.wait_with_timeout(
+            lambda: len(self._informed_indexes) == len(self.links), timeout_seconds
+        )
+
     def report_wait(self, names: list[str]) -> None:
         connections = [link.connection for link in self.links if link.connection]
         self._forwarder.send_names(names, connections, self.wait_cause)
@@ -149,9 +164,14 @@ class WorkerPool:
         self._reported_steps[index] = None
         if self._run_end is not None:
             link.send(self._run_end)
+        for message in self._halt_messages:
+            link.send(message)
         try:
             await connection.wait_closed()
         finally:
+            if self._halt_messages:
+                self._informed_indexes.add(index)
+                self._changes.notify()
             if link.connection is connection:
                 self._remove_worker(index)
 

@@ -18,8 +18,9 @@ from support.node_harness import RecordingConnection, create_options
 @pytest.mark.parametrize("server_index", [0, 1])
 def test_silos_get_a_halt_before_the_other_server(server_index):
     coordinator, message = mock.Mock(), Finish("halt")
-    coordinator._node.server_index = server_index
+    coordinator._node.server_index, coordinator._node.options.linger_seconds = server_index, 5
     coordinator._node.range_checks.file.failure = None
+    coordinator._node.workers.wait_for_late_workers = mock.AsyncMock()
 
     async def announce_halt():
         admission = coordinator._admission = SiloAdmission(coordinator._node)
@@ -59,10 +60,9 @@ def test_orchestrator_waits_after_a_halt_for_each_replica_of_a_bank(tmp_path, la
     asyncio.run(announce_halt())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only connected workers get a halt")
 def test_worker_that_connects_during_a_halt_gets_its_reason():
     coordinator, message = mock.Mock(), Finish("halt")
-    coordinator._node.server_index = 0
+    coordinator._node.server_index, coordinator._node.options.linger_seconds = 0, 5
 
     async def announce_halt():
         workers = coordinator._node.workers = WorkerPool("north", 1, Mailboxes(), Notifier())

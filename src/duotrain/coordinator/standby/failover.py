@@ -5,6 +5,7 @@ To every other party, a takeover is a restart of the server's coordinator at ano
 """
 
 import asyncio
+import contextlib
 import functools
 from collections.abc import Callable
 from typing import Protocol
@@ -16,6 +17,7 @@ from duotrain.commit.ledger import Ledger
 from duotrain.commit.standby_marker import set_standby_marker
 from duotrain.coordinator.final_plan import FinalPlanStore
 from duotrain.coordinator.metrics_store import MetricsStore
+from duotrain.coordinator.silo_admission import get_halt_timeout
 from duotrain.coordinator.standby.handover import Handover
 from duotrain.coordinator.standby.log_follower import LogFollower
 from duotrain.coordinator.standby.log_sender import LogSender
@@ -66,6 +68,9 @@ class ActiveCoordinator(Protocol):
 
     @property
     def is_disk_full(self) -> bool: ...
+
+    @property
+    def is_halted(self) -> bool: ...
 
     def get_outcome(self) -> RunOutcome: ...
 
@@ -160,7 +165,9 @@ class Failover:
 
     async def _serve_client(self, connection: Connection) -> None:
         """A client waits here if its consortium file lacks the standby, or if its role is old."""
-        while isinstance(self._role, LogFollower) or not self._terms.accepts_clients:
+        while isinstance(self._role, LogFollower) or not (
+            self._terms.accepts_clients or self._role.is_halted
+        ):
             await run_first(self._changes.wait_for_change(), connection.wait_closed())
             if connection.is_closed:
                 return
@@ -192,13 +199,26 @@ class Failover:
         try:
             await coordinator.serve_run()
         except (RangeError, RunHalted) as error:
-            await self._sender.flush_state()
+            with contextlib.suppress(asyncio.CancelledError):  # The halt remains the exit's cause.
+                await self._wait_for_late_standby()
+                await self._sender.flush_state()
             self._send_finish(str(error))
             raise
         timeout_seconds = self._timer.get_reconnection_seconds()
         if await self._changes.wait_with_timeout(lambda: self._link is not None, timeout_seconds):
             await self._complete_copy()
             self._send_finish(None if self._sender.is_stored() else INCOMPLETE_COPY_REASON)
+
+    async def _wait_for_late_standby(self) -> None:
+        """A standby that misses a halt would wait for the banks' votes forever."""
+        if (task := asyncio.current_task()) and not task.cancelling():
+            await self._changes.wait_with_timeout(
+                lambda: self._terms.is_linked, get_halt_timeout(self._options)
+            )
+
+    def _is_halted(self) -> bool:
+        """A halted coordinator opens no session, so it keeps its role to inform late nodes."""
+        return not isinstance(self._role, LogFollower) and self._role.is_halted
 
     async def _complete_copy(self) -> None:
         """Wait for a standby that is catching up, unless it makes no progress for --linger.
@@ -349,6 +369,9 @@ class Failover:
     def _apply_terms(self) -> None:
         """Start or stop the active coordinator, and publish the role."""
         terms, ledger, options = self._terms, self._ledger, self._options
+        if self._is_halted():
+            self._changes.notify()
+            return
         if terms.is_active and isinstance(self._role, LogFollower):
             set_standby_marker(options.state_directory, False)
             self._role = self._create_coordinator(lambda: self._roles.role)
@@ -432,7 +455,7 @@ class Failover:
         """Enter a common term and return the other's state, unless the chains have diverged."""
         own = self._terms.create_state(self._get_position())
         other, action = await self._connector.compare_replicas(link, own, self._probe_disk)
-        if action == "refuse":
+        if action == "refuse" or (action != "lead" and self._is_halted()):
             return None
         term = create_link_term(own, other, is_leader=action == "lead")
         if action == "lead":
