@@ -8,7 +8,7 @@
 | After a halt for lost steps, a worker stayed in `connecting`, so "start every node" left it with the earlier run table | A coordinator tells only the workers that are connected. One that is replaced while it announces a halt also keeps running | Stop any node that still runs |
 | A late bank never got the model | One coordinator had lost its disk, and waited for its standby or for the votes of banks that had exited | Start the standbys too |
 
-A [node that misses a halt](node-misses-a-halt.md) still waits for the others.
+The coordinators now [wait for late nodes](node-misses-a-halt.md) after a halt.
 
 **Cost.** None.
 
