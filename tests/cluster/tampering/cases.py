@@ -174,11 +174,11 @@ class Case(NamedTuple):
 def create_value(info: inspect.Type, attempt_id: bytes = bytes(40)) -> Any:
     """Return a value of the type that its decoder accepts. Bytes of any length are attempt_id."""
     match info:
-        case inspect.StructType():
+        case inspect.StructType() | inspect.NamedTupleType():
             return info.cls(*(create_value(field.type, attempt_id) for field in info.fields))
         case inspect.UnionType():
             return create_value(info.types[0], attempt_id)
-        case inspect.ListType() | inspect.VarTupleType():
+        case inspect.ListType() | inspect.VarTupleType() | inspect.FrozenSetType():
             return [create_value(info.item_type, attempt_id)]
         case inspect.TupleType():
             return [create_value(item, attempt_id) for item in info.item_types]
