@@ -39,6 +39,16 @@ def test_standby_is_refused_if_it_exceeds_the_limit_on_open_files(monkeypatch):
         run.wait_until(lambda: all(node.monitor.committed_step for node in replicas))
 
 
+def test_limit_on_open_files_counts_the_role_connections_of_spare_replicas(monkeypatch):
+    """The limit covers one worker, and two connections each of three silos and one spare."""
+    monkeypatch.setattr(resource, "getrlimit", lambda kind: (BASE_FILE_COUNT + 3 + 2 * 4,) * 2)
+    with start_run(replica_counts=(1, 1, 3), standby_names=("orchestrator", "helper")) as run:
+        run.advance_by(8)
+        run.run_for(2)
+        replicas = [node for name, node in run.nodes.items() if name.startswith("bank-002")]
+        assert sum(node.monitor.committed_step > 0 for node in replicas) == 2
+
+
 @pytest.mark.parametrize(
     ("name", "server_name", "timeout_seconds"),
     [("bank-002.1", "orchestrator", 3), ("bank-002.0", "helper", 20)],

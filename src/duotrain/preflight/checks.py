@@ -60,7 +60,7 @@ from duotrain.ring.types import WORD_BYTES
 from duotrain.runtime.certificate_expiry import EXPIRY_WARNING_PERIOD, describe_expiry
 from duotrain.runtime.failed_checks import read_failed_check
 from duotrain.runtime.memory import check_process_memory
-from duotrain.runtime.open_files import check_file_limit
+from duotrain.runtime.open_files import check_file_limit, count_silo_connections
 from duotrain.runtime.options import CACHE_DIRECTORY_NAME
 from duotrain.runtime.state_owner import check_state_owner
 from duotrain.silo.run_tables import fetch_run_tables, has_run_begun
@@ -350,7 +350,9 @@ class Preflight:
 
     def _check_open_files(self) -> Iterator[CheckResult]:
         if self._role != "silo":
-            counts = len(self._consortium.silos), len(self._consortium.helper.workers)
+            consortium = self._consortium
+            connection_count = count_silo_connections(consortium, len(consortium.silos))
+            counts = connection_count, len(consortium.helper.workers)
             yield CheckResult("open files", "ok", check_file_limit(*counts))
 
     def _check_stored_job(self, job_hash: bytes) -> None:

@@ -10,6 +10,7 @@ import sys
 import pytest
 
 from duotrain.monitoring.status_files import read_events
+from duotrain.runtime.open_files import BASE_FILE_COUNT
 from support.cluster_harness import create_workspace, run_cli, wait_until
 
 SERVER_ARGUMENTS = ["--identity", "south", "--state-dir", "state"]
@@ -46,6 +47,20 @@ def test_low_limit_on_open_files_is_named(invoke, workspace, monkeypatch):
     node = subprocess.run([*command, *SERVER_ARGUMENTS], capture_output=True, text=True, timeout=60)
     assert node.returncode == 75
     assert "the limit on open files is 24" in node.stderr
+
+
+def test_check_counts_the_role_connections_of_a_standby(invoke, workspace, monkeypatch, tmp_path):
+    """The helper has no standby, but each of the 2 banks has a role connection to it."""
+    limit = BASE_FILE_COUNT + 2 + 3
+    monkeypatch.setattr(resource, "getrlimit", lambda kind: (limit, limit))
+    arguments = "check", *SERVER_ARGUMENTS, "--offline"
+    assert f"a server's process needs {limit}" in invoke(*arguments).stdout
+    path = tmp_path / "consortium.toml"
+    standby_table = '[orchestrator]\nstandby = "127.0.0.1:7404"'
+    path.write_text(path.read_text().replace("[orchestrator]", standby_table))
+    outcome = invoke(*arguments)
+    assert outcome.exit_status == 2
+    assert f"a server's process needs {limit + 2}" in outcome.stdout
 
 
 def test_output_needs_no_utf_8_locale(workspace, monkeypatch, tmp_path):

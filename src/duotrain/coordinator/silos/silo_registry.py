@@ -21,7 +21,7 @@ from duotrain.protocol.release_policy import format_rewind_options, requires_con
 from duotrain.protocol.sharing import derive_silo_key
 from duotrain.ring.types import Words
 from duotrain.runtime.links import refuse_message
-from duotrain.runtime.open_files import check_file_limit
+from duotrain.runtime.open_files import check_file_limit, count_silo_connections
 from duotrain.runtime.options import NodeOptions
 from duotrain.system.concurrency import Notifier, run_first
 from duotrain.training.placement.run_layout import RunLayout
@@ -149,7 +149,9 @@ class SiloRegistry:
             raise ConfigError(f"{link.name} already has {MAX_REPLICA_COUNT} replicas; stop one")
         if any(other.hello.replica_index != link.hello.replica_index for other in others):
             node_count = 1 + sum(max(1, len(links)) for links in self.links)
-            check_file_limit(node_count, len(self._options.consortium.helper.workers))
+            consortium = self._options.consortium
+            connection_count = count_silo_connections(consortium, node_count)
+            check_file_limit(connection_count, len(consortium.helper.workers))
 
     def _find_evictable_link(self, link: SiloLink) -> SiloLink | None:
         """Return an unsubscribed link that `link` may replace. The other server may have refused
