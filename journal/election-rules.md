@@ -75,7 +75,7 @@ Rule 1 then keeps the replaced records, and stops their coordinator with an erro
 
 By reading, two different banks that are each restored during an election could also elect a second coordinator at each server. The model is too small for that.
 
-Three schedules wait for an operator. [The attempts to end those waits](bugs/election-waits-for-an-operator.md) each failed in the model.
+Four schedules wait for an operator. [The attempts to end those waits](bugs/election-waits-for-an-operator.md) each failed in the model.
 
 A bank's replica with an earlier run's directory and the same run ID still halts a run, because it equals a replica that alone remembers what both servers have lost.
 A random default ID was not added, because parties that each write the consortium file would get different ones.

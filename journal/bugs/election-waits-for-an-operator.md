@@ -1,4 +1,4 @@
-# Three schedules of the election wait for an operator
+# Four schedules of the election wait for an operator
 
 **Status.** Open. Each attempted rule was unsafe in the [model](../election-rules.md#the-model), so the code is unchanged. Starting the missing node ends each wait.
 
@@ -18,6 +18,20 @@ O0, O1, H0 and H1 are the two servers' coordinators.
 
 The running nodes have the same files in both, so a rule that resumes in B repeats confirmed steps in A.
 With one missing coordinator, A needs [a restore of the other server too](restarted-server-counts-for-replaced-coordinator.md).
+
+## Most banks restart, and the active orchestrator is lost in a commit
+
+The helper then has one record more than the standby. On real processes with 2 banks and steps of about 50 ms, 3 of 12 such faults waited, and none of 12 without the banks' restart.
+
+**Attempt.** A candidate may have one record less than the helper. That is [variant 3](restarted-server-counts-for-replaced-coordinator.md), which loses a step in the model.
+
+| | History A | History B |
+|---|---|---|
+| 1 | The helper confirms a record of O0, whose link to O1 fails | The same |
+| 2 | O0 is elected, reports that step and stops | O0 stops |
+| 3 | The banks start from backups of before 2 | The banks restart |
+
+In A, an elected O1 copies the record, unless the helper is restored first. A vote could name the record count that O1 must reach before its first commit. That was not built.
 
 ## A coordinator crashes after its vote request
 
@@ -43,4 +57,4 @@ No two histories show that this wait is necessary, but both attempts failed. In 
 
 A safe concession needs a stored state that differs from a lost election, and a rank that keeps the final plan. That was not built.
 
-**Test.** `tests/simulation/test_election_limits.py` has an expected failure for each wait. The first two attempts are mutants in `tests/simulation/test_election_model.py`.
+**Test.** `tests/simulation/test_election_limits.py` has an expected failure for each wait. The first three attempts are mutants in `tests/simulation/test_election_model.py`.

@@ -20,6 +20,21 @@ def test_run_resumes_if_all_nodes_restart_without_one_coordinator_of_each_server
         assert run.run_for(20, lambda step=run.step: run.step > step + 2)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the helper has one record more")
+def test_restarted_banks_elect_the_standby_of_an_orchestrator_that_is_lost_in_a_commit():
+    with start_run() as run:
+        begin_training(run)
+        points = []
+        run.world.on_point = lambda process, point_name: points.append(point_name)
+        run.wait_until(lambda: "send ChainAcknowledgement" in points)
+        run.lose_node("orchestrator")
+        restart_banks = [run.lose_node(node.name, "kill") for node in run.world.silos]
+        run.run_for(0.5)
+        for restart_bank in restart_banks:
+            restart_bank()
+        assert run.run_for(20, lambda step=run.step: run.step > step + 2)
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it equals a loss at both servers")
 def test_earlier_runs_replica_with_the_same_run_id_does_not_halt_the_run():
     image = create_earlier_images()["bank-000.0"]
