@@ -35,7 +35,7 @@ from duotrain.protocol.release_policy import check_plaintext, check_steps_option
 from duotrain.ring.allocator import tune_allocator
 from duotrain.runtime.certificate_expiry import schedule_expiry_warnings
 from duotrain.runtime.memory import check_process_memory
-from duotrain.runtime.open_files import check_file_limit
+from duotrain.runtime.open_files import check_file_limit, count_silo_connections
 from duotrain.runtime.options import (
     DEFAULT_ABSENCE_TIMEOUT_SECONDS,
     DEFAULT_LINGER_SECONDS,
@@ -396,9 +396,8 @@ def _run_node(options: NodeOptions, role: str, run: Callable[[Monitor], Awaitabl
                     compile_circuits(model)
                 if role != "silo":
                     consortium = options.consortium
-                    has_standby = any(server.standby for server in consortium.servers)
-                    silo_count = len(consortium.silos) * (1 + has_standby)  # For the roles.
-                    check_file_limit(silo_count, len(consortium.helper.workers))
+                    connection_count = count_silo_connections(consortium, len(consortium.silos))
+                    check_file_limit(connection_count, len(consortium.helper.workers))
                 schedule_expiry_warnings(options, monitor)
                 await run(monitor)
             except ExceptionGroup as group:
