@@ -425,7 +425,7 @@ def check_healthy_deferrals(history, limits):
 
 def is_deferral_certain(history, step, debts, absent_silos):
     """Returns whether the step after `step` is far from every documented bound of deferral."""
-    averages = np.mean(history.deployment.schedule["row_counts"], axis=0)
+    averages = history.average_row_counts
     is_absent = np.isin(history.silos, absent_silos)
     debt_steps = (np.abs(debts) / averages).max() + 1
     validation_interval = history.deployment.job.get("validation", {}).get("interval")
@@ -463,8 +463,9 @@ def find_failover_gaps(history):
 
 def check_failover(history, limits):
     gaps = np.diff(sorted(history.commit_times.values()))
+    median_seconds = np.median(gaps) if gaps.size else 0
+    limit_seconds = max(limits.recovery_seconds, FAILOVER_STEP_COUNT * median_seconds)
     for step, seconds, is_partial in find_failover_gaps(history):
-        limit_seconds = max(limits.recovery_seconds, FAILOVER_STEP_COUNT * np.median(gaps))
         if seconds > limit_seconds + is_partial * HEARTBEAT_TIMEOUT_SECONDS:
             yield (
                 f"nothing committed for {seconds:.2f} s after step {step} at "

@@ -30,6 +30,7 @@ class History:
         self.training = deployment.job["training"]
         self.is_deferring = self.training.get("straggler_policy") == "defer"
         self.silos = list(deployment.table_sizes)
+        self.average_row_counts = np.mean(deployment.schedule["row_counts"], axis=0)
         self.entries = defaultdict(list)
         for entry in entries:
             self.entries[entry["kind"]].append(entry)
