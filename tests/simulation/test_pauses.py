@@ -277,3 +277,26 @@ def test_stall_that_outlasts_a_servers_outage_makes_no_bank_late(remedy, network
     partition, silent_server = Pause(NAMES[1], 3, 5.9), Pause("worker", 3.6, 1.4)
     outcome = simulate_partition(remedy, network, [partition], silent_server)
     assert (outcome.abort_reasons, outcome.awaited_seconds) == ([], {})
+
+
+def simulate_isolated_orchestrator(remedy, network):
+    """Its connections to two banks recover after the others, as TCP's backoff allows."""
+    world = World(remedy, *network[:2], round(10 / network[0]), [])
+    for replicas in world._links:
+        for link in replicas:
+            link.pauses = [Pause(link.name, 3, 1.5 if link.name == NAMES[1] else 1.0)]
+    world._links[0][0].pauses = [Pause(NAMES[0], 3, 1.2)]
+    world.silent_server = Pause("worker", 3.5, 0.5)
+    return world.run()
+
+
+@pytest.mark.parametrize(
+    ("remedy", "network"), [("replica", ONE_HOST), ("replica", REGIONAL), ("defer", ONE_HOST)]
+)
+def test_end_of_the_orchestrators_partition_makes_no_bank_late(remedy, network):
+    assert simulate_isolated_orchestrator(remedy, network).abort_reasons == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the first probes expire too soon")
+def test_start_of_the_orchestrators_partition_defers_no_bank():
+    assert simulate_isolated_orchestrator("defer", REGIONAL).abort_reasons == []

@@ -137,6 +137,22 @@ def test_sum_of_an_open_attempt_is_never_evicted():
     assert list(filter(sums.find_sum, attempt_ids)) == [COMMITTED_ID, *attempt_ids[-MAX_SUM_COUNT:]]
 
 
+@pytest.mark.parametrize("delay_seconds", [0, 0.5])
+def test_evicted_sum_is_requested_at_once(delay_seconds):
+    """After a partition, one connection delivers the seeds of the steps that it has missed."""
+
+    def send_seeds(sums):
+        for index in range(MAX_SUM_COUNT):
+            message = ReleaseSeed(bytes([index]), RECORD.step - 1, bytes(32))
+            sums.handle_message(0, message, PAYLOAD[:0])
+
+    def send_sums(sums):
+        send_parts(sums, COMMITTED_ID, [0, 2])
+        asyncio.get_running_loop().call_later(delay_seconds, send_seeds, sums)
+
+    assert read_delivery(send_sums) == ([1, 1], delay_seconds)
+
+
 @pytest.mark.parametrize("order", list(permutations(["own term", "other terms", "whole sum"])))
 def test_last_silo_adds_its_own_term_exactly_once(order):
     """Only part 0 lacks the silo's term, and its addition wraps modulo 2**64."""

@@ -44,6 +44,7 @@ STALL_HISTORY_SECONDS = 10.0
 MAX_LAG_RECORD_COUNT = 1
 SERVER_RETURN_GRACE_SECONDS = 1.2
 """Covers a reconnection, also if TCP has to repeat a part of its handshake."""
+MIN_ISOLATION_SECONDS = 0.4
 START_TIMEOUT_SECONDS = 15.0
 """Silos that start together need different times for their caches, child processes and replays."""
 HEARTBEAT_TIMEOUT_SECONDS = liveness.TIMEOUT_TICKS * liveness.TICK_SECONDS
@@ -73,6 +74,7 @@ class LatenessDetector:
         self._ledger = ledger
         self._is_server_down = is_server_down
         self._grace_end_seconds = -math.inf
+        self._answer_clock = math.inf  # Of the newest Pong, from any silo.
         self._step_durations: deque[float] = deque(maxlen=STEP_WINDOW)
         self._probes: dict[SiloLink, _Probe] = {}
         self._peak_latencies: dict[tuple[SiloLink, bool], float] = {}
@@ -94,8 +96,23 @@ class LatenessDetector:
             self.clock_seconds += min(loop.time() - start_time, MAX_TICK_SECONDS)
             if self._is_server_down():
                 self._grace_end_seconds = self.clock_seconds + SERVER_RETURN_GRACE_SECONDS
+                self._extend_probes_if_isolated()
                 on_outage()
             self.probe_links(list(self._probes))
+
+    def _extend_probes_if_isolated(self) -> None:
+        """If every silo is silent along with a server process, the orchestrator itself is cut off.
+
+        Its connections then recover at different times, which must not defer the last banks.
+        """
+        silo_indexes = {link.silo_index for link in self._probes}
+        is_silent = self.clock_seconds - self._answer_clock >= MIN_ISOLATION_SECONDS
+        if is_silent and len(silo_indexes) > 1 and silo_indexes >= self._ready_silo_indexes:
+            for probe in self._probes.values():
+                probe.start_time = self.clock_seconds
+                probe.min_timeout_seconds = max(
+                    probe.min_timeout_seconds, SERVER_RETURN_GRACE_SECONDS
+                )
 
     def record_step(self, seconds: float) -> None:
         self._step_durations.append(seconds)
@@ -150,7 +167,7 @@ class LatenessDetector:
         """Return how long the replica has been late, if this answer ends its lateness."""
         if (probe := self._probes.get(link)) is None:
             return None
-        probe.has_ping_in_flight = False
+        probe.has_ping_in_flight, self._answer_clock = False, self.clock_seconds
         self._starting_links.discard(link)
         if pong.is_ready and not self.is_behind(link):
             self._record_ready_silo(link.silo_index)

@@ -126,8 +126,15 @@ class ReleasedSums:
             self._sums[attempt_id] = MaskedSum(self._model, step)
             other_ids = [key for key in self._sums if key not in self.open_attempt_ids]
             for key in other_ids[:-MAX_SUM_COUNT]:
-                del self._sums[key]
+                self._evict_sum(key)
         return self._sums[attempt_id]
+
+    def _evict_sum(self, attempt_id: bytes) -> None:
+        """No worker repeats a part, so a sum that loses one must come from the log at once."""
+        item = self._sums.pop(attempt_id)
+        if len(item.missing_parts) < len(self._model.list_released_parts("step")):
+            self.abandoned_step = max(self.abandoned_step, item.step)
+            self._changes.notify()
 
     def find_sum(self, attempt_id: bytes) -> MaskedSum | None:
         return self._sums.get(attempt_id)
