@@ -92,6 +92,7 @@ time, and [docs/](../docs) describes the product. [bugs/](bugs) has one entry pe
 - [Committing the gradient, not the updated state](deferred-update.md)
 - [Binding an attempt's content to its ID](attempt-binding.md)
 - [Flat memory and restart time on a long chain](long-chains.md)
+- [A run of 100,000 steps under faults](hundred-thousand-steps.md)
 - [An emptied server copies old records in the background](backfill.md)
 - [Local snapshots of a silo's state](silo-snapshots.md)
 - [A run keeps the rules that it began with](setup-version.md)
