@@ -94,14 +94,25 @@ class Shutdown:
         return self._run_end if self.has_ended else None
 
     async def record_end(self, run_end: messages.RunEnded) -> None:
+        """The end also applies if a lost session cancels the writes, which `run` then completes.
+
+        No later session may follow, because the other server may have exited.
+        """
+        try:
+            self._update_pending_nodes()
+            await self._pending.store_changes_in_thread()
+            self._assign_file_end(run_end)
+            await self._file.write_in_thread()
+        finally:
+            if not self.has_ended:  # The helper's RunEnded may have arrived during the writes.
+                self._assign_file_end(run_end)
+                self._run_end = run_end
+                self._changes.notify()
+
+    def _assign_file_end(self, run_end: messages.RunEnded) -> None:
         """Only the orchestrator can tell from its arguments whether a stopped run resumes."""
-        self._update_pending_nodes()
-        await self._pending.store_changes_in_thread()
         if run_end.is_final or self._is_orchestrator:
             self._file.run_end = run_end
-            await self._file.write_in_thread()
-        self._run_end = run_end
-        self._changes.notify()
 
     def begin_session(self) -> None:
         if not self._is_orchestrator:

@@ -2,6 +2,7 @@
 
 import asyncio
 import concurrent.futures
+import dataclasses
 from unittest import mock
 
 import numpy as np
@@ -173,3 +174,29 @@ def test_closed_session_reports_no_state(tmp_path, role, is_closed):
 
     asyncio.run(report_once())
     assert context.monitor.set_state.called is not is_closed
+
+
+@pytest.mark.parametrize("server_index", [0, 1])
+@pytest.mark.parametrize("blocked_class", [PendingNodes, RunEndFile])
+def test_run_ends_if_the_session_ends_during_a_write(tmp_path, server_index, blocked_class):
+    """The other server may have exited, so that no later session ends the run again."""
+    options = create_options(tmp_path, ("orchestrator", "helper")[server_index])
+    options = dataclasses.replace(options, linger_seconds=0)
+    ledger, workers = mock.Mock(head_hash=HEAD_HASH), mock.Mock(links=[], get_unfinished_names=list)
+    ledger.head.kind, ledger.head.step, ledger.is_synchronizing = "export", RUN_END.step, False
+    method_name = "write_in_thread" if blocked_class is RunEndFile else "store_changes_in_thread"
+
+    async def end_run():
+        peer = mock.Mock(is_connected=False)
+        shutdown = Shutdown(options, server_index, ledger, peer, workers, Notifier(), mock.Mock())
+        with mock.patch.object(blocked_class, method_name, lambda _: asyncio.Event().wait()):
+            task = asyncio.create_task(shutdown.record_end(RUN_END))
+            await run_ready_tasks()
+            assert not shutdown.has_ended
+            task.cancel()
+            await asyncio.wait([task])
+        assert shutdown.has_ended
+        await shutdown.run()
+
+    asyncio.run(end_run())
+    assert (options.state_directory / RUN_END_FILE_NAME).exists()
