@@ -63,7 +63,8 @@ def collect_host(deployment, host, state_root, record_directory):
 
 def collect_files(node, files, writer):
     directory, is_silo = files.state_directory, node.role == "silo"
-    private_paths = [*directory.glob("snapshot-*"), *directory.glob("profile.json")]
+    patterns = "snapshot-*", "profile.json", "comparison.v1"
+    private_paths = [path for pattern in patterns for path in directory.glob(pattern)]
     output = files.output_path.read_text(errors="replace") if files.output_path.exists() else ""
     writer.append_entry(
         "files",

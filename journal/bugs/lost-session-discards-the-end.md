@@ -1,6 +1,6 @@
 # A coordinator stored the run's end, and then waited for ever
 
-**Found by.** Testing the end of a run with a slow fsync and full disks, before any release had the first cause.
+**Found by.** Testing the end of a run with a slow fsync. No release had this bug.
 
 **Symptom.** The connection between the servers ended while a coordinator wrote `finished.v1`, because the other coordinator was killed or had stopped waiting.
 The coordinator and its workers then stayed in `connecting` until a restart.

@@ -50,6 +50,7 @@ from duotrain.runtime.links import ExclusiveLink, open_endpoint
 from duotrain.runtime.mailbox import Mailboxes
 from duotrain.runtime.module_record import check_module_record
 from duotrain.runtime.options import NodeOptions
+from duotrain.runtime.run_end import RunEndFile
 from duotrain.system.concurrency import Notifier, run_all, run_first, run_to_completion
 from duotrain.training.model import SplitModel
 from duotrain.training.schedule import describe_last_model
@@ -142,6 +143,7 @@ class Coordinator:
         fingerprints: SeedFingerprintLog,
         helper_finder: CoordinatorFinder,
         get_role: Callable[[], CoordinatorRole] = CoordinatorRole,
+        end_file: RunEndFile | None = None,
     ) -> None:
         servers = options.consortium.servers
         server, other_server = servers[server_index], servers[1 - server_index]
@@ -166,7 +168,7 @@ class Coordinator:
             peer,
             range_checks,
             workers,
-            Shutdown(options, server_index, ledger, peer, workers, changes, monitor),
+            Shutdown(options, server_index, ledger, peer, workers, changes, monitor, end_file),
             AttemptFailures(),
         )
         monitor.get_uncopied_record_count = ledger.get_uncopied_record_count

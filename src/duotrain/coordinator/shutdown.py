@@ -49,7 +49,9 @@ class Shutdown:
         workers: WorkerPool,
         changes: Notifier,
         monitor: Monitor,
+        end_file: RunEndFile | None = None,
     ) -> None:
+        """A coordinator with a standby passes the `end_file` that its roles share."""
         self._options = options
         self._is_orchestrator = server_index == 0
         self._ledger = ledger
@@ -58,7 +60,7 @@ class Shutdown:
         self._changes = changes
         self._monitor = monitor
         end_key = options.consortium.run.bind_job_hash(get_job_hash(options.job))
-        self._file = RunEndFile(options.state_directory, end_key)
+        self._file = end_file or RunEndFile(options.state_directory, end_key)
         upgrade_run_end(self._file, options, ledger, self._is_orchestrator)
         self._run_end = self._file.run_end
         stop_step = get_stop_step(options.job, options.stop_step)

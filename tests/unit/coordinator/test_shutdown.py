@@ -189,7 +189,7 @@ def test_run_ends_if_the_session_ends_during_a_write(tmp_path, server_index, blo
     async def end_run():
         peer = mock.Mock(is_connected=False)
         shutdown = Shutdown(options, server_index, ledger, peer, workers, Notifier(), mock.Mock())
-        with mock.patch.object(blocked_class, method_name, lambda _: asyncio.Event().wait()):
+        with mock.patch.object(blocked_class, method_name, side_effect=asyncio.Event().wait):
             task = asyncio.create_task(shutdown.record_end(RUN_END))
             await run_ready_tasks()
             assert not shutdown.has_ended

@@ -15,6 +15,7 @@ import msgspec
 from duotrain.commit.errors import InvalidChainError, SessionError
 from duotrain.commit.ledger import Ledger
 from duotrain.commit.standby_marker import set_standby_marker
+from duotrain.config.job_file import get_job_hash
 from duotrain.coordinator.final_plan import FinalPlanStore
 from duotrain.coordinator.metrics_store import MetricsStore
 from duotrain.coordinator.silo_admission import get_halt_timeout
@@ -44,7 +45,7 @@ from duotrain.protocol.standby_messages import CoordinatorRole, RunOutcome
 from duotrain.runtime.coordinator_finder import CoordinatorFinder
 from duotrain.runtime.disk_space import probe_disk_space, retry_write_periodically
 from duotrain.runtime.options import NodeOptions
-from duotrain.runtime.run_end import wait_until_idle
+from duotrain.runtime.run_end import RunEndFile, wait_until_idle
 from duotrain.runtime.run_state_file import RunStateFile
 from duotrain.system.concurrency import Notifier, create_thread_pool, run_first
 
@@ -92,7 +93,9 @@ class Failover:
         metrics: MetricsStore,
         final_plan: FinalPlanStore,
         helper_finder: CoordinatorFinder,
-        create_coordinator: Callable[[Callable[[], CoordinatorRole]], ActiveCoordinator],
+        create_coordinator: Callable[
+            [Callable[[], CoordinatorRole], RunEndFile], ActiveCoordinator
+        ],
     ) -> None:
         self._options = options
         self._server = options.consortium.servers[server_index]
@@ -118,8 +121,11 @@ class Failover:
         )
         ledger.mirror, final_plan.replicate_plan = self._sender, self._sender.replicate_plan
         self._create_coordinator = create_coordinator
+        end_key = options.consortium.run.bind_job_hash(get_job_hash(options.job))
+        self._end_file = RunEndFile(options.state_directory, end_key)
+        """All roles share it, so that an end which is not yet written outlasts a role."""
         self._create_follower = functools.partial(
-            LogFollower, options, server_index, ledger, metrics, final_plan, monitor
+            LogFollower, options, server_index, ledger, metrics, final_plan, monitor, self._end_file
         )
         self._role: ActiveCoordinator | LogFollower = self._create_follower()
         self._clients: set[Connection] = set()
@@ -143,16 +149,11 @@ class Failover:
         try:
             await run_first(*loops, self._run_disk_probes())
         except HaltError:
-            await self._write_end_file()
+            await self._end_file.write_in_thread()
             raise
         finally:
             self._ledger.close_session()
-        if isinstance(self._role, LogFollower):
-            await self._role.end_file.wait_until_written(self._monitor)
-
-    async def _write_end_file(self) -> None:
-        if isinstance(self._role, LogFollower):
-            await self._role.end_file.write_in_thread()
+        await self._end_file.wait_until_written(self._monitor)
 
     async def _accept_connection(self, connection: Connection) -> None:
         match connection.hello:
@@ -374,7 +375,7 @@ class Failover:
             return
         if terms.is_active and isinstance(self._role, LogFollower):
             set_standby_marker(options.state_directory, False)
-            self._role = self._create_coordinator(lambda: self._roles.role)
+            self._role = self._create_coordinator(lambda: self._roles.role, self._end_file)
             detail = f"replica {options.replica_index} is active in term {terms.term.number}"
             self._monitor.record_event("recovery", action="begin_term", detail=detail)
         elif not terms.is_active and not isinstance(self._role, LogFollower):
@@ -481,7 +482,7 @@ class Failover:
         self._role.adopt_outcome(request.outcome)
         if isinstance(self._role, LogFollower) and request.head_hash == self._ledger.head_hash:
             await self._role.adopt_plan(request.final_plan)
-        await self._write_end_file()
+        await self._end_file.write_in_thread()
 
     async def _join_term(self, is_synchronized: bool) -> None:
         """The banks elect no standby whose coordinator has yet to copy the other server's chain."""

@@ -10,7 +10,6 @@ from duotrain.commit.persistence.payload_store import MAX_STAGED_PAYLOAD_COUNT
 from duotrain.commit.replication.copier import ChainWriter
 from duotrain.commit.replication.session import check_stored_records
 from duotrain.commit.replication.synchronization import PAYLOAD_WINDOW_COUNT
-from duotrain.config.job_file import get_job_hash
 from duotrain.coordinator.final_plan import FINAL_PLAN_FILE_NAME, FinalPlanStore
 from duotrain.coordinator.metrics_store import MetricsStore
 from duotrain.coordinator.standby.replica_link import ReplicaLink, create_unexpected_message_error
@@ -37,6 +36,7 @@ class LogFollower:
         metrics: MetricsStore,
         final_plan: FinalPlanStore,
         monitor: Monitor,
+        end_file: RunEndFile,
     ) -> None:
         self._is_orchestrator = server_index == 0
         self._ledger = ledger
@@ -44,9 +44,8 @@ class LogFollower:
         self._final_plan = final_plan
         self._monitor = monitor
         self._failed_checks = FailedCheckFile(options.state_directory, monitor, ledger.get_run_id)
-        end_key = options.consortium.run.bind_job_hash(get_job_hash(options.job))
-        self.end_file = RunEndFile(options.state_directory, end_key)
-        run_end, stop_step = self.end_file.run_end, get_stop_step(options.job, options.stop_step)
+        self._end_file = end_file
+        run_end, stop_step = end_file.run_end, get_stop_step(options.job, options.stop_step)
         is_valid = run_end is not None and (run_end.is_final or run_end.step == stop_step)
         self._run_end = run_end if is_valid else None
         if run_end is not None and self.has_ended:  # No further batch may report the step.
@@ -81,7 +80,7 @@ class LogFollower:
         if (run_end := outcome.run_end) and run_end.record_hash == self._ledger.head_hash:
             self._run_end = run_end
             if run_end.is_final or self._is_orchestrator:
-                self.end_file.run_end = run_end
+                self._end_file.run_end = run_end
 
     async def store_plan(self, plan: FinalPlan) -> None:
         if not await self._final_plan.store_plan(plan):
@@ -150,7 +149,7 @@ class LogFollower:
             self._monitor.record_commit(head.step)
             self._monitor.record_head(head.index)
         self.adopt_outcome(batch.outcome)
-        await self.end_file.write_in_thread()
+        await self._end_file.write_in_thread()
         return True
 
 
