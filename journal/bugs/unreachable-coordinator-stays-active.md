@@ -13,6 +13,8 @@ the active one behaves for 3 s as with a full disk. No rule of the election chan
 
 Handing over after every long stall would need no message, but would alternate for as long as a party is down. With a strict superset, the new coordinator has no reason to hand back.
 
+**Second fix.** The handover [needed votes](handover-repeats-without-votes.md), and now uses the next link instead.
+
 **Cost.** One message when the standby's parties change, and an idle connection from each of the orchestrator's coordinators to a helper without a standby. A deviating party can cause a takeover, which costs no step.
 On real processes, a bank that restarted with a wrong port for the active helper delayed the next 40 steps to 8.8 s, in one run.
 

@@ -60,6 +60,16 @@ def test_no_schedule_loses_a_record_or_reports_a_false_loss(name):
     assert Model(BOUNDS[name]).check_safety() > 400
 
 
+def test_no_schedule_loses_a_record_if_the_active_coordinator_hands_over_in_each_link():
+    edit = Edit(
+        "coordinator.standby.terms:TermMachine.create_state",
+        "self._was_linked, is_handing_over",
+        "self._was_linked, self.is_active",
+    )
+    with apply_edits([edit]):
+        assert Model(BOUNDS["restarts"]).check_safety() > 400
+
+
 def list_single_faults(name):
     """Return the blocked links of each fault of a coordinator, or of its link to the other."""
     others = [other for other in (0, 1, 2, 3, "bank") if other != name]

@@ -35,6 +35,36 @@ def test_standby_takes_over_if_banks_cannot_reach_the_active_coordinator(name, b
         expect_one_handover(run)
 
 
+@each_server
+def test_handover_after_a_restart_of_every_node_needs_no_votes(name):
+    """No bank hears both of this server's coordinators, so none can vote."""
+    with start_run(step_count=40) as run:
+        begin_training(run)
+        bank_names = [node.name for node in run.world.silos]
+        for key in run.nodes:
+            run.lose_node(key, "kill")
+        for key in [key for key in run.nodes if key not in bank_names]:
+            run.restart_node(key)
+        run.run_for(2)
+        (active_name,) = {name, f"{name}.1"}.intersection(run.get_active_names())
+        run.cut_links([active_name], bank_names)
+        for key in bank_names:
+            run.restart_node(key)
+        expect_one_handover(run)
+
+
+def test_replica_1_hands_the_run_back_after_the_fault_moves():
+    with start_run(step_count=40) as run:
+        begin_training(run)
+        for name in "helper", "helper.1":
+            heal_links = run.cut_links([name], ["bank-001.0"])
+            run.expect_stall(1)
+            run.advance_by(3, timeout_seconds=19.5)
+            heal_links()
+        run.check_models()
+        assert count_handovers(run) == 2
+
+
 def test_coordinator_stays_active_if_its_standby_misses_another_bank():
     with start_run() as run:
         begin_training(run)

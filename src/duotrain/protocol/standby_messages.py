@@ -101,6 +101,7 @@ class ReplicaState(BaseMessage, frozen=True):
     """Each one's first message. The fields from chain to is_active rank the two, in order.
 
     was_linked: This process has been linked before, so its disk has not been restored since.
+    is_handing_over: It prefers to follow. This ranks between was_elected and is_active.
     """
 
     term_number: Index
@@ -111,6 +112,7 @@ class ReplicaState(BaseMessage, frozen=True):
     is_active: bool
     min_current_record_count: Index = 0
     was_linked: bool = False
+    is_handing_over: bool = False
 
 
 class ChainComparison(BaseMessage, frozen=True):

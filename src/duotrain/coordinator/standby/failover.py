@@ -256,12 +256,12 @@ class Failover:
         )
 
     def _is_healthy(self) -> bool:
-        """A coordinator whose disk fails, or that hands over, leaves the run to the other."""
+        """A coordinator whose disk fails leaves the run to the other."""
         is_full = not isinstance(self._role, LogFollower) and self._role.is_disk_full
         blocked_seconds = self._ledger.writes.get_oldest_seconds()
         is_blocked = blocked_seconds >= self._monitor.get_overdue_threshold()
         has_disk_fault = self._needs_disk_probe or self._timer.has_recent_disk_fault()
-        return not (is_full or is_blocked or has_disk_fault or self._handover.is_abstaining())
+        return not (is_full or is_blocked or has_disk_fault)
 
     async def _probe_disk(self) -> None:
         """A coordinator that wins a link or an election, and then cannot store its term, has
@@ -353,10 +353,11 @@ class Failover:
         ):
             detail = f"only the standby reaches {', '.join(missing_names)}"
             self._monitor.record_event("recovery", action="hand_over", detail=detail)
+            link.connection.close()
 
     def _may_hand_over(self, names: frozenset[str]) -> bool:
-        """The banks elect no standby before its admission, during a copy from the other server,
-        or after the end of the run."""
+        """The standby can lack records before its admission and during a copy from the other
+        server. After the end of the run, the parties disconnect."""
         servers = self._options.consortium.servers
         has_peer = any(server.name in names for server in servers if server != self._server)
         is_copying = has_peer and self._ledger.is_synchronizing
@@ -389,6 +390,7 @@ class Failover:
                 detail = "a record is missing or corrupt; start this server's other coordinator"
                 self._monitor.record_event("recovery", action="await_replica", detail=detail)
         may_ask = self._link is None and self._timer.may_ask_for_votes()
+        may_ask &= not self._handover.is_abstaining()
         role = terms.create_role(self._get_position(), may_ask and self._is_healthy())
         is_taking_over = terms.is_elected and 0 < ledger.record_count <= self._takeover_record_count
         self._roles.set_role(msgspec.structs.replace(role, is_taking_over=is_taking_over))
@@ -454,7 +456,7 @@ class Failover:
 
     async def _begin_link(self, link: ReplicaLink) -> standby.ReplicaState | None:
         """Enter a common term and return the other's state, unless the chains have diverged."""
-        own = self._terms.create_state(self._get_position())
+        own = self._terms.create_state(self._get_position(), self._handover.is_abstaining())
         other, action = await self._connector.compare_replicas(link, own, self._probe_disk)
         if action == "refuse" or (action != "lead" and self._is_halted()):
             return None

@@ -1,7 +1,7 @@
 """When a healthy active coordinator leaves the run to a standby that reaches more parties.
 
-It then behaves as with a full disk: it closes their link and asks for no votes. The election is the
-usual one, so no limit here affects safety.
+It then closes their link, asks for no votes, and loses a tie in their next link. The link or the
+election is the usual one, so no limit here affects safety.
 """
 
 import asyncio
@@ -12,7 +12,7 @@ from duotrain.coordinator.standby.takeover_timer import POLL_SECONDS
 HANDOVER_POLL_COUNT = round(5.0 / POLL_SECONDS)
 """A party that starts or stops does so at both coordinators within this many polls."""
 ABSTENTION_SECONDS = 3.0
-"""If the banks have not elected the standby by then, the two link again."""
+"""If the two have not linked again by then, the active coordinator asks for votes."""
 
 
 class Handover:

@@ -47,11 +47,12 @@ def outranks_replica(own: ReplicaState, other: ReplicaState, replica_index: int)
     """Return whether the coordinator with `own` becomes or stays active. Replica 0 wins a tie.
 
     With equal chains, one that continued without the other can have the open step's final plan.
+    If neither did, either may lead, so a handover needs no votes.
     """
 
     def get_rank(state: ReplicaState, index: int) -> tuple[int, ...]:
-        flags = state.is_alone, state.is_candidate, state.was_elected, state.is_active
-        return state.chain.rewind_count, state.chain.record_count, *flags, -index
+        flags = state.is_alone, state.is_candidate, state.was_elected, not state.is_handing_over
+        return state.chain.rewind_count, state.chain.record_count, *flags, state.is_active, -index
 
     return get_rank(own, replica_index) > get_rank(other, 1 - replica_index)
 
@@ -127,13 +128,14 @@ class TermMachine:
     def accepts_clients(self) -> bool:
         return self.is_active and (self.is_alone or self.is_linked or self.end_hash is not None)
 
-    def create_state(self, chain: ChainPosition) -> ReplicaState:
+    def create_state(self, chain: ChainPosition, is_handing_over: bool = False) -> ReplicaState:
         """The banks remember a term that both coordinators have lost with their disks."""
         numbers = {vote.term_number for vote in self.votes.values()}
         number = max([self.term.number, *filter(self._has_majority_reached, numbers)])
         term = self.term
         flags = self.is_alone, term.is_candidate, term.was_elected, self.is_active
-        return ReplicaState(number, chain, *flags, term.min_current_record_count, self._was_linked)
+        min_count = term.min_current_record_count
+        return ReplicaState(number, chain, *flags, min_count, self._was_linked, is_handing_over)
 
     def create_role(self, chain: ChainPosition, may_ask_for_votes: bool) -> CoordinatorRole:
         """A bank answers each role with its vote. A coordinator that gets no majority of those
