@@ -10,3 +10,4 @@ A billion rows take 61,000 steps, but no run of 60 banks had passed about 3,200,
 3. Does the recorded history of 1,000 banks pass the checker? Its recorders need more cores than one machine has left.
 4. Does the whole main job give the reference's digest with standbys, while machines lose their power?
 5. Do [the owners as collectors](bugs/two-connections-with-cubic-and-loss.md) restore the rate under CUBIC with loss? The emulator is too late on a loaded machine.
+6. How far is the benchmark job from float64 after its whole epoch? Each seed needs 30 GB for its rows, and a machine for half an hour.
