@@ -7,11 +7,13 @@ import msgspec
 import pytest
 
 from duotrain.commit.record import HASH_SIZE_BYTES
+from duotrain.coordinator import helper
 from duotrain.coordinator.orchestrator import Orchestrator
 from duotrain.coordinator.planning import planner
 from duotrain.coordinator.planning.planner import StragglerPolicy
 from duotrain.protocol import top_ups
 from duotrain.protocol.data_messages import Contribution
+from duotrain.protocol.failures import PLAN_REFUSAL_REASON
 from duotrain.protocol.messages import Failure
 from duotrain.training.placement.plan_history import PLANS_FILE_NAME, WITNESS_COUNT
 from simulation import deferral_schedules as schedules
@@ -179,4 +181,28 @@ def test_helper_without_its_plans_accepts_a_final_plan_although_the_witnesses_lo
             run.nodes[name].image = DiskImage()
             run.restart_node(name)
         run.restart_node("bank-007.0")
+        run.check_end()
+
+
+def test_step_whose_deferred_plans_are_refused_commits_although_the_pauses_continue(monkeypatch):
+    """The helper knows further plans after a takeover, or if an abort has overtaken its Accept."""
+    admit_attempt = helper.admit_attempt
+    with start_run(**TOP_UP_FIELDS, step_count=30) as run:
+        run.advance_by(3)
+        step = run.step + 3
+
+        def refuse_deferrals(plans, layout, attempt, *arguments):
+            is_refused = attempt.kind == "step" and attempt.step >= step
+            if is_refused and attempt.row_counts != layout.get_base_counts(step, attempt.debts):
+                return attempt.step > step and admit_attempt(plans, layout, attempt, *arguments)
+            return admit_attempt(plans, layout, attempt, *arguments)
+
+        monkeypatch.setattr(helper, "admit_attempt", refuse_deferrals)
+        run.wait_until(lambda: run.step == step - 1)
+        for silo in 2 * run.world.silos[2:7]:  # One or two banks are paused at any time.
+            silo.process.pause(schedules.PAUSE_SECONDS)
+            if run.run_for(0.75 * schedules.PAUSE_SECONDS, lambda: run.step >= step):
+                break
+        assert any(PLAN_REFUSAL_REASON in line for line in run.list_aborts())
+        assert run.step >= step
         run.check_end()

@@ -224,6 +224,7 @@ class Orchestrator:
         if isinstance(outcome, messages.Failure):
             if outcome.kind is FailureKind.PLAN_REFUSAL and attempt.kind == "step":
                 self._status.undeferrable_names = self._list_deferred_names(attempt)
+                self._stragglers.record_refusal(attempt.position)
             if attempt.failed_link is not None:
                 self._stragglers.failures.record_failure(attempt.failed_link)
             raise AttemptFailedError(outcome.reason, outcome.kind)

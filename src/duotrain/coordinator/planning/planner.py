@@ -47,6 +47,8 @@ MAX_PROBE_INTERVAL_SECONDS = 0.5
 MAX_PROBED_LINKS_PER_SECOND = 500
 """If many silos share a host, more Pings would take the processor time that ends their step."""
 MIN_REPORTED_SECONDS = 0.5
+MIN_LATE_SECONDS_AFTER_REFUSAL = 3.0
+"""Among many silos one is nearly always paused, so each retry would get another refusal."""
 
 MIN_VALIDATION_TIMEOUT_SECONDS = 0.25
 MAX_VALIDATION_TIMEOUT_SECONDS = 2.0
@@ -95,7 +97,7 @@ class StragglerPolicy:
         self.is_confirming = False
         """Whether the last `find_plan` awaited an answer or a timeout, which notifies nobody."""
         self._last_done_time = math.inf
-        self._retried_index = -1
+        self._retried_index = self._refused_index = -1
         self._retry_counts: Counter[str] = Counter()  # By silo, for that parent index only.
         self._late_abort_counts: Counter[tuple[int, int]] = Counter()
         """Since each replica last served a step. One on a slow link also reconnects meanwhile."""
@@ -162,6 +164,10 @@ class StragglerPolicy:
             # A replaced replica still serves the open attempts, which must not reinstate it.
             if median_seconds > 0 and len(replicas) > 1 and link is self._choose_replica(replicas):
                 self._done_ratios[link].append((done_time - start_time) / median_seconds)
+
+    def record_refusal(self, position: ChainHead) -> None:
+        """The helper or a silo knows of plans for the next step that this server does not."""
+        self._refused_index = position.record_index
 
     def handle_message(self, link: SiloLink, message: Any) -> None:
         if isinstance(message, messages.Done):
@@ -353,10 +359,14 @@ class StragglerPolicy:
     ) -> tuple[list[int], dict[int, SiloLink | None]]:
         silos = self._silos
         best_links = [self._choose_replica(links) for links in silos.links]
+        detector, is_refused = self._detector, position.record_index == self._refused_index
+        min_seconds = is_refused * MIN_LATE_SECONDS_AFTER_REFUSAL
         late_silos = {
             index
             for index, link in enumerate(best_links)
-            if link is None or self._detector.is_late(link) or self.failures.is_in_backoff(link)
+            if link is None
+            or (detector.is_late(link) and detector.get_probe_seconds(link) >= min_seconds)
+            or self.failures.is_in_backoff(link)
         }
         if kind == "step":
             row_counts = self._plan_step(position, late_silos)
