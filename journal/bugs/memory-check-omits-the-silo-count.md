@@ -14,6 +14,8 @@
 | 800 | 64 to 68, and 54.3 GB for the whole run | 188 | 89 |
 | 1,000, at step 43 | 63 to 66 | 213 | 74, for worker 0 |
 
+On separate machines, an orchestrator of 1,000 banks levelled off at 310 MB. Worker 0 grows by 83 KB for each bank that has dealt for it, and stays connected.
+
 **Fix.** Each process's estimate has a term per bank, and that of `local` a minimum heap per bank.
 
 **Wrong guess: huge pages caused it.** They held 14 MB of each bank. Without them, the run failed at step 82 instead of 57.

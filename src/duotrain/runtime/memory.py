@@ -34,7 +34,7 @@ PROCESS_BYTES = 44 * 10**6
 """The interpreter, without the library pages that processes share."""
 TORCH_BYTES = 220 * 10**6
 """What PyTorch adds to that."""
-BYTES_PER_SILO = {"orchestrator": 170_000, "helper": 170_000, "worker": 90_000, "silo": 14_000}
+BYTES_PER_SILO = {"orchestrator": 240_000, "helper": 240_000, "worker": 90_000, "silo": 14_000}
 """What each silo of the consortium adds to a process: connections, certificates and plans."""
 MIN_SILO_HEAP_BYTES = 11 * 10**6
 """What training adds to a silo with a tiny model and few rows."""

@@ -172,7 +172,7 @@ def test_estimate_covers_the_measured_use_of_many_silos(monkeypatch):
     """journal/bugs/memory-check-omits-the-silo-count.md has the measurements."""
     job = parse_job(format_job("many-silos", PROFILES["many-silos"], 7, 100), "job")
     model = SplitModel(job, 10, has_many_silos=True)
-    assert memory.estimate_process_bytes(model, "orchestrator", 1000) >= 213e6
+    assert memory.estimate_process_bytes(model, "orchestrator", 1000) >= 310e6
     for gigabytes, silo_count in (54.3, 800), (66.5, 1000):
         limits = MemoryLimits(*[int(gigabytes * 1e9)] * 2)
         monkeypatch.setattr(memory, "read_memory_limits", lambda limits=limits: limits)

@@ -48,7 +48,8 @@ MAX_PROBED_LINKS_PER_SECOND = 500
 """If many silos share a host, more Pings would take the processor time that ends their step."""
 MIN_REPORTED_SECONDS = 0.5
 MIN_LATE_SECONDS_AFTER_REFUSAL = 3.0
-"""Among many silos one is nearly always paused, so each retry would get another refusal."""
+"""For a silo that becomes late after the step's first refusal. Among many silos one is nearly
+always paused, so each retry would get another refusal."""
 
 MIN_VALIDATION_TIMEOUT_SECONDS = 0.25
 MAX_VALIDATION_TIMEOUT_SECONDS = 2.0
@@ -98,6 +99,7 @@ class StragglerPolicy:
         """Whether the last `find_plan` awaited an answer or a timeout, which notifies nobody."""
         self._last_done_time = math.inf
         self._retried_index = self._refused_index = -1
+        self._refusal_seconds = 0.0
         self._retry_counts: Counter[str] = Counter()  # By silo, for that parent index only.
         self._late_abort_counts: Counter[tuple[int, int]] = Counter()
         """Since each replica last served a step. One on a slow link also reconnects meanwhile."""
@@ -167,7 +169,9 @@ class StragglerPolicy:
 
     def record_refusal(self, position: ChainHead) -> None:
         """The helper or a silo knows of plans for the next step that this server does not."""
-        self._refused_index = position.record_index
+        if self._refused_index != position.record_index:
+            self._refused_index = position.record_index
+            self._refusal_seconds = self._detector.clock_seconds
 
     def handle_message(self, link: SiloLink, message: Any) -> None:
         if isinstance(message, messages.Done):
@@ -359,8 +363,10 @@ class StragglerPolicy:
     ) -> tuple[list[int], dict[int, SiloLink | None]]:
         silos = self._silos
         best_links = [self._choose_replica(links) for links in silos.links]
-        detector, is_refused = self._detector, position.record_index == self._refused_index
-        min_seconds = is_refused * MIN_LATE_SECONDS_AFTER_REFUSAL
+        detector, min_seconds = self._detector, 0.0
+        if kind == "step" and position.record_index == self._refused_index:
+            elapsed_seconds = detector.clock_seconds - self._refusal_seconds
+            min_seconds = min(elapsed_seconds, MIN_LATE_SECONDS_AFTER_REFUSAL)
         late_silos = {
             index
             for index, link in enumerate(best_links)
