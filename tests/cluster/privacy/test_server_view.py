@@ -10,6 +10,7 @@ from cluster.privacy.plaintext import Plaintext
 from duotrain.commit.record import SERVER_NAMES
 from duotrain.errors import DuotrainError
 from duotrain.launcher import supervisor
+from duotrain.monitoring.status_files import EVENTS_FILE, read_json_lines
 from support.deployment_branches import BRANCHES
 
 pytestmark = pytest.mark.cluster
@@ -72,7 +73,12 @@ def test_servers_see_only_uniform_words(tmp_path, job_name):
 def test_servers_see_only_uniform_words_on_each_data_path(tmp_path, job_name, has_separate_hosts):
     workspace = create_job_workspace(tmp_path, job_name, training={"steps": 6})
     capture, plaintext = run_captured(workspace, has_separate_hosts=has_separate_hosts)
-    assert capture.get_branch_names() == (set(BRANCHES) if has_separate_hosts else set())
+    branch_names = capture.get_branch_names()
+    events = read_json_lines(workspace.run_directory / "orchestrator" / EVENTS_FILE)
+    if not has_separate_hosts and any(event["event"] == "membership" for event in events):
+        # An overloaded machine has stalled a worker, and the others have taken its tasks.
+        branch_names -= {"pair of different worker indexes", "shard moved"}
+    assert branch_names == (set(BRANCHES) if has_separate_hosts else set())
     for server_name in SERVER_NAMES:
         assert run_checks(capture, server_name, plaintext) == NO_FINDINGS
     assert checks.find_key_reuse(capture) == []

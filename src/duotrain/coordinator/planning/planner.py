@@ -98,7 +98,8 @@ class StragglerPolicy:
         self.is_confirming = False
         """Whether the last `find_plan` awaited an answer or a timeout, which notifies nobody."""
         self._last_done_time = math.inf
-        self._retried_index = self._refused_index = -1
+        self._retried_index = -1
+        self._refused_index: int | None = None
         self._refusal_seconds = 0.0
         self._retry_counts: Counter[str] = Counter()  # By silo, for that parent index only.
         self._late_abort_counts: Counter[tuple[int, int]] = Counter()
