@@ -16,7 +16,7 @@ periodic embeddings, kept their fingerprints under PyTorch's and MKL's default, 
 
 **Sentinels.** A module that replaced `-999` had the fingerprint of one that did not. Each number that a forward pass gives to an operator is now an input too, with both signs.
 The fingerprint includes it only if the outputs there differ from those of both neighbors, and these agree. So `x == -999` and `x + 999 == 0` have one fingerprint,
-and a module without such a value keeps its own. That takes 4 more forward passes. A sentinel that the code hides, as in `2 * x == -1998`, is not found.
+and a module without such a value keeps its own. That takes 2 more forward passes, and 2 per 16 constants, after [a correction](sentinel-search-on-equal-columns.md). A sentinel that the code hides, as in `2 * x == -1998`, is not found.
 
 **What remains.** The same method does not work for the ends of an interval. A module with `floor` jumps at every integer, so any further constant would change its fingerprint.
 No finite set of inputs finds every difference: for any set, some interval has none of them. Only a hash of the captured graph would. It was not built:

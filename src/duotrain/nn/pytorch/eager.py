@@ -87,10 +87,11 @@ class ConstantObserver(OperatorObserver):  # type: ignore[no-untyped-call]
         self, operator: Any, types: Any, args: Any = (), kwargs: Any = None
     ) -> Any:
         for item in args:
-            values = [item]
+            values = [] if getattr(operator, "is_view", False) else [item]  # A view has indexes.
             if type(item) is torch.Tensor and item.layout == torch.strided:
                 is_constant = not item.requires_grad and item.numel() <= _MAX_CONSTANT_SIZE
-                values = item.flatten().tolist() if is_constant else []
+                with suppress(RuntimeError):  # A meta tensor or a zero tangent has no storage.
+                    values = item.flatten().tolist() if is_constant else []
             self.constants.update(each for each in values if isinstance(each, int | float))
         return super().__torch_dispatch__(operator, types, args, kwargs)
 

@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Callable, Iterable
+from itertools import product
 
 import numpy as np
 
@@ -22,6 +23,7 @@ _RANGE_FRACTION_BITS = 8
 _INPUT_PERTURBATION = 2.0**-30
 # Relative to a sentinel, and above float32's resolution.
 _SENTINEL_NEIGHBOR_DISTANCE = 2.0**-20
+_SENTINELS_PER_CALL = 32  # 192 rows, as in `predict`.
 
 
 def compute_projections(
@@ -91,22 +93,33 @@ def compute_sentinel_projections(
     weights = add_weight_noise(weights, "weights", _WEIGHT_NOISE_BOUND)
     magnitudes = {abs(each) for each in constants if 0 < abs(each) <= _RANGE_BOUNDS[-1]}
     values = sorted(sign * each for each in magnitudes for sign in (-1, 1))
-    factors = 1 + _SENTINEL_NEIGHBOR_DISTANCE * np.array([-1, 0, 1])
-    inputs = np.outer(np.outer(values, factors), np.ones(width))
     resolution = 2.0**-_RANGE_FRACTION_BITS
     projections: list[int | None] = []
-    for is_training in (True, False) if values else ():
+    for is_training, start in product((True, False), range(0, len(values), _SENTINELS_PER_CALL)):
+        batch = values[start : start + _SENTINELS_PER_CALL]
         try:
-            outputs, _ = function.forward(weights, inputs, is_training)
+            outputs, _ = function.forward(weights, _create_sentinel_rows(batch, width), is_training)
         except Exception as error:
             raise_resource_error(error)
             continue
-        for value, rows in zip(values, np.split(outputs, len(values)), strict=True):
+        for value, rows in zip(batch, outputs.reshape(len(batch), 3, -1), strict=True):
             first, center, last = map(_compress_values, rows)
             if np.abs(last - first).max() < resolution < np.abs(center - first).max() / 2:
                 projection = _project_values(rows[1], _RANGE_FRACTION_BITS)
                 projections += round(math.ldexp(value, _FRACTION_BITS)), projection
     return projections
+
+
+def _create_sentinel_rows(values: list[float], width: int) -> Floats:
+    """Return two rows for each value and each of its neighbors. Each has it in half the columns.
+
+    In a row of equal values, rounding would decide results such as `x > x.mean()`.
+    """
+    factors = 1 + _SENTINEL_NEIGHBOR_DISTANCE * np.array([-1, 0, 1])
+    other_values = draw_probe_values("sentinel inputs", 2, width)
+    is_selected = np.argsort(other_values[0], kind="stable") % 2 == np.arange(2)[:, None]
+    rows = np.where(is_selected, np.outer(values, factors).reshape(-1, 1, 1), other_values)
+    return rows.reshape(-1, width)
 
 
 def _compress_values(result: Floats) -> Floats:
