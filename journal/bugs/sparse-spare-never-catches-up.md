@@ -11,7 +11,7 @@ second checkpoint. Its status was `training`.
 sum, so its link carries two sums per step and a slice per interval.
 
 **Fix.** A server prunes no payload that a connected replica has yet to apply, up to one further rotation or 1 GiB, whichever is more. It ignores a replica that lags by more.
-A disconnection releases the payloads, and so does a full disk, which ends the session. Jobs with one slice prune as before.
+A disconnection releases the payloads, and so does [a nearly full disk](lagging-spare-fills-server-disk.md). Jobs with one slice prune as before.
 
 The first analysis held that the workers must also omit a replaying replica. That was wrong: the replay is slower than training only for one rotation, because
 the spare verifies later checkpoints without downloading them.

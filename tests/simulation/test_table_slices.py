@@ -202,6 +202,20 @@ def test_lagging_spare_delays_the_pruning_only_for_a_bounded_time(action):
         assert max(count_checkpoints()) == 4
 
 
+def test_lagging_spare_does_not_delay_the_pruning_on_a_nearly_full_disk():
+    with (
+        use_slices(4),
+        mock.patch("shutil.disk_usage", return_value=mock.Mock(total=2**40, free=0)),
+        mock.patch.object(Ledger, "prune", autospec=True, side_effect=Ledger.prune) as prune,
+        start_run(checkpoint_interval=2, replica_counts=(2, 1, 1)) as run,
+    ):
+        run.advance_by(12)
+        ledgers = {call.args[0] for call in prune.call_args_list}
+        run.nodes["bank-000.1"].process.pause(60)
+        run.advance_by(10)
+        assert [len(ledger.list_checkpoints()) <= 5 for ledger in ledgers] == [True, True]
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it replays a whole rotation")
 def test_emptied_bank_replays_at_most_two_intervals_before_the_next_commit():
     with use_slices(4), start_run(checkpoint_interval=2) as run:

@@ -1,7 +1,9 @@
 """Prunes the log up to the checkpoints that the silos have verified."""
 
 import asyncio
+import shutil
 from collections.abc import Sequence
+from pathlib import Path
 
 from duotrain.commit.ledger import Ledger
 from duotrain.coordinator.silos.record_stream import SiloLink
@@ -11,6 +13,13 @@ from duotrain.training.model import SplitModel
 
 MAX_REPLAY_RETENTION_BYTES = 2**30
 """The payloads that a server retains only for a lagging replica, unless one rotation has more."""
+MIN_FREE_INTERVAL_COUNT = 4
+"""With free space for fewer checkpoint intervals, a server retains nothing for such a replica."""
+
+
+def _count_interval_bytes(model: SplitModel) -> int:
+    sum_word_count = model.job.get_checkpoint_interval() * model.silo_sum_size
+    return WORD_BYTES * (sum_word_count + model.count_checkpoint_words(model.checkpoint_slices))
 
 
 def count_replay_intervals(model: SplitModel) -> int:
@@ -21,20 +30,24 @@ def count_replay_intervals(model: SplitModel) -> int:
     slices = model.checkpoint_slices
     if slices.slice_count == 1:
         return 0
-    sum_word_count = model.job.get_checkpoint_interval() * model.silo_sum_size
-    interval_bytes = WORD_BYTES * (sum_word_count + model.count_checkpoint_words(slices))
-    return max(slices.slice_count, MAX_REPLAY_RETENTION_BYTES // interval_bytes)
+    return max(slices.slice_count, MAX_REPLAY_RETENTION_BYTES // _count_interval_bytes(model))
 
 
 class CheckpointPruner:
     """links holds the connected replicas of each silo."""
 
     def __init__(
-        self, ledger: Ledger, links: Sequence[Sequence[SiloLink]], replay_interval_count: int
+        self,
+        ledger: Ledger,
+        links: Sequence[Sequence[SiloLink]],
+        model: SplitModel,
+        state_directory: Path,
     ) -> None:
         self._ledger = ledger
         self._links = links
-        self._replay_interval_count = replay_interval_count
+        self._replay_interval_count = count_replay_intervals(model)
+        self._min_free_bytes = MIN_FREE_INTERVAL_COUNT * _count_interval_bytes(model)
+        self._state_directory = state_directory
         self._has_verification = asyncio.Event()
 
     def record_report(self, report: messages.Applied) -> None:
@@ -62,8 +75,17 @@ class CheckpointPruner:
         if not self._ledger.prune_index < index < self._ledger.record_count:
             return
         replay_index = self._find_replay_checkpoint(index)
+        if replay_index < index and not self._has_free_space():
+            replay_index = index
         if replay_index > self._ledger.prune_index:
             await self._ledger.prune(replay_index)
+
+    def _has_free_space(self) -> bool:
+        """A standby whose disk is full prunes nothing, so it would stay full."""
+        try:
+            return shutil.disk_usage(self._state_directory).free >= self._min_free_bytes
+        except OSError:
+            return False
 
     def _find_replay_checkpoint(self, verified_index: int) -> int:
         """Return the newest checkpoint up to verified_index whose pruning interrupts no replay.

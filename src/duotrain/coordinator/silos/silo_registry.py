@@ -6,7 +6,7 @@ from typing import Any
 
 from duotrain.commit.errors import SessionError
 from duotrain.config.consortium import MAX_REPLICA_COUNT
-from duotrain.coordinator.silos.checkpoint_pruner import CheckpointPruner, count_replay_intervals
+from duotrain.coordinator.silos.checkpoint_pruner import CheckpointPruner
 from duotrain.coordinator.silos.record_stream import RecordDeliverySource, SiloLink
 from duotrain.coordinator.silos.session_layout import SessionLayout
 from duotrain.coordinator.silos.silo_roster import SiloRoster
@@ -44,8 +44,8 @@ class SiloRegistry:
         self.silo_key = derive_silo_key(options.identity.storage_key, options.job, names)
         self.validation_counts: list[int] = []
         self.links: list[list[SiloLink]] = [[] for _ in names]
-        interval_count = count_replay_intervals(options.create_model())
-        self.pruner = CheckpointPruner(source.ledger, self.links, interval_count)
+        model = options.create_model()
+        self.pruner = CheckpointPruner(source.ledger, self.links, model, options.state_directory)
         self.metrics = source.metrics
         self.on_message: Callable[[SiloLink, Any], None] = lambda link, message: None
         self.on_disconnection: Callable[[SiloLink], None] = lambda link: None
