@@ -38,7 +38,7 @@ class DeferredPlan(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
     step: int
     debts: list[int]
     counts: list[int]
-    setup_hash: Annotated[bytes, msgspec.Meta(max_length=32)] = b""
+    setup_hash: Annotated[bytes, msgspec.Meta(max_length=32)] | None = None
 
 
 CHECKED_FILE_TYPES = {

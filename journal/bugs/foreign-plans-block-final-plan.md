@@ -6,10 +6,11 @@
 
 **Cause.** The file's entries named no run.
 
-**Fix.** Each entry has the hash of the run's setup record, at the banks and the servers, and another run's entries are ignored. An entry of 0c1e8b0 has no hash and still counts,
-because ignoring it would weaken the bounds of a stored run. Letting the helper vouch for a final plan was rejected: a deviating helper could then switch the banks' check off.
+**Fix.** Each entry has the hash of the run's setup record, at the banks and the servers, and another run's entries are ignored. An entry of 0c1e8b0 has no hash, and counts only
+in a run that an earlier release began, because ignoring it would weaken that run's bounds. At first it counted in new runs too, and a [rerun of the find](../rerun-of-the-finds.md) still stopped for 123 aborts.
+Letting the helper vouch for a final plan was rejected: a deviating helper could then switch the banks' check off.
 `final-plan.v1` still names no run. A foreign one counts only if its step and debts match and the job allows its plan.
 
 **Cost.** 34 bytes per entry.
 
-**Test.** `test_only_the_runs_own_deferred_plans_rule_out_another` in `tests/unit/coordinator/test_final_plan.py`.
+**Test.** `test_only_the_runs_own_deferred_plans_rule_out_another` and `test_deferred_plans_without_a_setup_hash_count_only_in_an_earlier_releases_run` in `tests/unit/coordinator/test_final_plan.py`.

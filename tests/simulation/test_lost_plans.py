@@ -52,7 +52,7 @@ def test_plan_that_only_the_helper_has_stored_does_not_follow_a_lost_final_plan(
     def store_deferred_plan(run):
         counts = PlanHistory().choose_plan(layouts[0], run.step + 1, [], [0])
         assert not counts[0]
-        content = add_checksum(msgspec.msgpack.encode([(run.step + 1, [], counts)]))
+        content = add_checksum(msgspec.msgpack.encode([(run.step + 1, [], counts, b"")]))
         run.nodes["helper"].image.write_file(PLANS_FILE_NAME, content)
 
     monkeypatch.setattr(PlanHistory, "admit_plan", record_layout)

@@ -243,6 +243,11 @@ class RunRules(msgspec.Struct, frozen=True):
         return self.setup_version >= 7
 
     @property
+    def has_tagged_plans(self) -> bool:
+        """Whether every deferred plan that the run has stored includes its setup record's hash."""
+        return self.setup_version >= 7
+
+    @property
     def keeps_frozen_columns_untrained(self) -> bool:
         """Whether a column whose first weights are frozen stays in `untrained_columns`."""
         return self.setup_version >= 7

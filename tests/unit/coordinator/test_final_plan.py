@@ -3,15 +3,19 @@ import errno
 import os
 from unittest import mock
 
+import msgspec
 import pytest
 
 from duotrain.commit.pending_writes import PendingWrites
+from duotrain.config.run_rules import RunRules
 from duotrain.coordinator.final_plan import FINAL_PLAN_FILE_NAME, FinalPlanStore
 from duotrain.protocol.messages import FinalPlan
 from duotrain.storage.state_file import StateFile
 from duotrain.training.placement.plan_history import (
     PLANS_FILE_NAME,
     PlanHistory,
+    PlanReport,
+    SiloReport,
     create_silo_report,
 )
 from duotrain.training.placement.run_layout import RunLayout
@@ -75,13 +79,22 @@ def test_only_the_runs_own_deferred_plans_rule_out_another(tmp_path, stored_hash
     assert plans.admit_plan(LAYOUT, 7, [], COUNTS) == is_admitted
 
 
-def test_deferred_plans_without_a_setup_hash_still_count(tmp_path):
+@pytest.mark.parametrize(("setup_version", "is_admitted"), [(6, False), (7, True)])
+def test_deferred_plans_without_a_setup_hash_count_only_in_an_earlier_releases_run(
+    tmp_path, setup_version, is_admitted
+):
+    job = JOB.replace_rules(RunRules.from_setup_version(setup_version))
+    layout = RunLayout(job, LAYOUT.table_sizes)
     fill_deferred_plans(plans := PlanHistory())
     entries = [(entry.step, entry.debts, entry.counts) for entry in plans.get_report()]
     StateFile(tmp_path / PLANS_FILE_NAME, list).replace_value(entries)  # As release 0.3.0 did.
-    assert not PlanHistory(tmp_path, get_setup_hash=lambda: b"own").admit_plan(
-        LAYOUT, 7, [], COUNTS
+    silo_plans = PlanHistory(tmp_path, get_setup_hash=lambda: b"own")
+    report = msgspec.msgpack.decode(
+        msgspec.msgpack.encode(silo_plans.get_report()), type=PlanReport
     )
+    reports = [SiloReport(silo_index, report, True) for silo_index in range(5)]
+    assert PlanHistory().admit_plan(layout, 7, [], COUNTS, reports) == is_admitted
+    assert silo_plans.admit_plan(layout, 7, [], COUNTS) == is_admitted
 
 
 @pytest.mark.parametrize(

@@ -47,8 +47,12 @@ class _Entry(msgspec.Struct, frozen=True, array_like=True):
     step: int
     debts: list[int]
     counts: list[Annotated[int, msgspec.Meta(ge=0, lt=2**32)]]
-    setup_hash: bytes = b""
-    """That of the run. It is empty in a file of release 0.3.0, whose entries count for any run."""
+    setup_hash: bytes | None = None
+    """That of the run. Release 0.3.0 stored none, so its entries count for any run of its time."""
+
+    def matches_step(self, layout: RunLayout, step: int, debts: Sequence[int]) -> bool:
+        is_foreign = self.setup_hash is None and layout.job.get_rules().has_tagged_plans
+        return not is_foreign and (self.step, self.debts) == (step, list(debts))
 
 
 PlanReport = list[_Entry] | None
@@ -107,7 +111,7 @@ class PlanHistory:
     ) -> list[int]:
         """Return an admissible plan without late_silos, or else the plan that waits for them."""
         if late_silos and layout.job.training.straggler_policy == "defer":
-            earlier_plans = self._list_plans(step, debts)
+            earlier_plans = self._list_plans(layout, step, debts)
             plans = _iterate_padded_plans(layout, step, layout.expand_debts(debts), late_silos)
             is_admissible = functools.partial(self.is_admissible, layout, step, debts)
             candidates = itertools.chain(
@@ -136,7 +140,7 @@ class PlanHistory:
         if counts == layout.get_base_counts(step, debts):
             return True
         reported, is_complete = _list_reported_plans(layout, step, debts, reports)
-        if counts in self._list_plans(step, debts):
+        if counts in self._list_plans(layout, step, debts):
             # A restore in place can leave another run's file, which never saw the reported plans.
             # Only a silo that has stored a deferred plan still knows the final one after a restart.
             return (is_complete or counts in reported) and _can_add_plan(layout, counts, reported)
@@ -190,13 +194,11 @@ class PlanHistory:
     def _list_own_entries(self) -> list[_Entry]:
         """A restore in place can leave another run's file."""
         setup_hash = self._get_setup_hash() if self._entries else b""
-        return [e for e in self._entries if not setup_hash or e.setup_hash in (b"", setup_hash)]
+        own_hashes = None, b"", setup_hash
+        return [e for e in self._entries if not setup_hash or e.setup_hash in own_hashes]
 
-    def _list_plans(self, step: int, debts: Sequence[int]) -> list[list[int]]:
-        key = step, list(debts)
-        return [
-            entry.counts for entry in self._list_own_entries() if (entry.step, entry.debts) == key
-        ]
+    def _list_plans(self, layout: RunLayout, step: int, debts: Sequence[int]) -> list[list[int]]:
+        return [e.counts for e in self._list_own_entries() if e.matches_step(layout, step, debts)]
 
     def is_admissible(
         self,
@@ -206,7 +208,7 @@ class PlanHistory:
         counts: list[int],
         reported_plans: Iterable[list[int]] = (),
     ) -> bool:
-        plans = [plan for plan in self._list_plans(step, debts) if len(plan) == len(counts)]
+        plans = [plan for plan in self._list_plans(layout, step, debts) if len(plan) == len(counts)]
         return (
             counts in plans
             or _can_add_plan(layout, counts, [*plans, *reported_plans])
@@ -258,7 +260,7 @@ def _list_reported_plans(
     if reports is None:
         return [], True
     silo_count = len(layout.table_sizes)
-    key, unreported_silos = (step, list(debts), silo_count), set(range(silo_count))
+    unreported_silos = set(range(silo_count))
     plans: list[list[int]] = []
     silos_with_files = set()
     for silo_index, entries, is_complete in reports:
@@ -266,7 +268,8 @@ def _list_reported_plans(
             unreported_silos.discard(silo_index)
         if entries is not None:
             silos_with_files.add(silo_index)
-            plans += (e.counts for e in entries if (e.step, e.debts, len(e.counts)) == key)
+            step_plans = (e.counts for e in entries if e.matches_step(layout, step, debts))
+            plans += (counts for counts in step_plans if len(counts) == silo_count)
     if len(unreported_silos) == 1:  # A job that allows a plan of one silo does not hide its term.
         unreported_silos -= silos_with_files
     if can_fill_batch(layout.stream, step, layout.expand_debts(debts), unreported_silos):
