@@ -17,6 +17,7 @@ The adapted copies were not run on the releases that had the bugs, and no script
 | Stalls and growth at the limits | 14 | 13 | 1 | | |
 | **Finds of 6bd944d** | 104 | 100 | 3 | | 1 |
 
+After the repair, the groups for confirmed steps, inputs and stalls ran again on 22c54b8e: 28, 34 and 13 passed, with no new failure.
 Six of the passing scripts ran again by themselves, because they need an earlier release, Python 3.14 or GCC 9. Another 16 finds of 6bd944d no longer applied to 0c1e8b0, and were not run.
 
 ## Bugs
