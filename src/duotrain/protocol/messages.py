@@ -316,7 +316,7 @@ class RunEnded(BaseMessage, frozen=True, omit_defaults=True):
     step: int
     is_final: bool
     may_reopen: bool = False
-    """A bank was absent, so a restart with every party adds the omitted validation."""
+    """A bank was absent or a check failed, so a restart can add the omitted validation."""
 
 
 # Between the coordinators

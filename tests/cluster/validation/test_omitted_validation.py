@@ -1,12 +1,17 @@
 """The validation that a release without a bank omitted, after that bank has returned."""
 
+from unittest import mock
+
+import pyarrow.parquet
 import pytest
 
 from duotrain.commit.record import SERVER_NAMES
 from duotrain.model_file import read_result
+from duotrain.protocol.messages import FailedCheck
+from duotrain.runtime.failed_checks import FailedCheckFile, clear_failed_check
 from duotrain.runtime.run_end import RUN_END_FILE_NAME
 from duotrain.storage.state_file import StateFile
-from support.cluster_harness import create_workspace
+from support.cluster_harness import create_table, create_workspace
 from support.fault_injection import runner
 from support.release_harness import (
     REFUSING_NAME,
@@ -15,6 +20,7 @@ from support.release_harness import (
     list_steps,
     release_model,
     start_until_step,
+    train_until_step,
 )
 
 pytestmark = pytest.mark.cluster
@@ -143,3 +149,25 @@ def test_release_step_of_a_job_without_validation_rows_stays_ended(tmp_path):
                 lambda node=node, path=path: node.finished_at or not path.exists(), "exit"
             )
             assert path.read_bytes() == content
+
+
+def test_validation_of_files_is_added_after_a_failed_check_is_cleared(tmp_path):
+    workspace = create_workspace(tmp_path, (200, 100), {"training": {"steps": 20}})
+    (validation_directory := workspace.data_directory / "validation").mkdir()
+    pyarrow.parquet.write_table(create_table(50, 7), validation_directory / "bank-000.parquet")
+    expected = workspace.run_reference(3)
+    with runner.create_run(workspace) as run:
+        train_until_step(run, 3)
+        index = run.read_chain("helper").entries[-1].record.index + 1
+        directories = [run.get_state_directory(name) for name in (*SERVER_NAMES, "bank-000")]
+        for directory in directories:
+            file = FailedCheckFile(directory, mock.Mock(party_name=directory.name))
+            file.record_failure(FailedCheck(index, "injected failure"), "bank-000")
+        run.set_run_table(release_step=3)
+        run.nodes["orchestrator"].flags["absence-timeout"] = "inf"
+        for _ in range(2):
+            assert "validation" not in release_model(run, None)
+        for name in run.nodes:
+            clear_failed_check(run.get_state_directory(name))
+        assert release_model(run, None) == expected
+        assert list_steps(run, "validation") == [3]

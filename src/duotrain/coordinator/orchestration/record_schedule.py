@@ -102,7 +102,12 @@ class RecordSchedule:
         is_final = self.stop_step == self._job.training.steps or any(
             link.applied.has_stopped for link in context.silos.iterate_links()
         )
-        may_reopen = bool(self.waits.absent_names) and self.gate.get_head().is_unvalidated_export
+        # The helper stores a final end, so only an early release can reopen after a clearing.
+        has_failure = not is_final and context.range_checks.file.failure is not None
+        may_validate = self.waits.absent_names or (
+            has_failure and any(context.silos.validation_counts)
+        )
+        may_reopen = bool(may_validate) and self.gate.get_head().is_unvalidated_export
         return messages.RunEnded(
             context.ledger.head_hash, self.stop_step, is_final and not may_reopen, may_reopen
         )
