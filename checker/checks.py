@@ -96,11 +96,6 @@ def check_reported_steps(history, limits):
                 yield f"record {index}, which {entry['node']} saw, was lost or changed"
 
 
-def is_sole_coordinator(history, name):
-    deployment = history.deployment
-    return deployment.list_coordinators(deployment.nodes[name].party) == [name]
-
-
 def check_durability(history, limits):
     """A server that is down holds every reported step on disk, and serves only when current.
 
@@ -123,7 +118,7 @@ def check_durability(history, limits):
                 yield f"{server} served at step {serving[0]['step']}, after step {reported_step}"
             replaced_at = max((t for t in replacements if t <= time), default=-math.inf)
             caught_up = history.find_state_events(server, ("training", "waiting"), replaced_at)
-            if not is_sole_coordinator(history, server):
+            if server not in history.sole_coordinators:
                 own_reports = (item for item in history.reports if item[1] == server)
                 steps = (step for t, _, step in own_reports if replaced_at < t < time)
                 caught_up += history.find_state_events(server, ("standby",), replaced_at)
@@ -154,7 +149,7 @@ def check_order(history, limits):
 
 def check_records(history, limits):
     """The stored records match the log, and checkpoints, validations and the export are on time."""
-    last_step, debts = len(history.log), history.compute_debts()
+    last_step, debts = len(history.log), history.debts
     intervals = {
         "checkpoint": history.deployment.get_checkpoint_interval(),
         "validation": history.deployment.job.get("validation", {}).get("interval"),
@@ -228,7 +223,7 @@ def check_deferral(history, limits):
         return
     schedule = np.array(history.deployment.schedule["row_counts"])
     counts = np.array([row[3] for row in history.log])[: len(schedule)]
-    debts = history.compute_debts()
+    debts = history.debts
     window = history.training.get("max_deferred_steps", 200)
     # The mean of the schedule only estimates the average that the documented bound refers to.
     max_counts = 3 * schedule.mean(axis=0) * 1.02 + 1
@@ -263,7 +258,7 @@ def check_absences(history, limits):
         if len(steps) > (MAX_STREAMED_STEP_COUNT if is_streamed else 1):
             yield f"steps {steps[:5]} committed while {party} was absent from {start} to {end}"
         for outage in history.find_outages(start, end) if party in history.silos else []:
-            if outage.cause == "restart" and is_sole_coordinator(history, outage.node):
+            if outage.cause == "restart" and outage.node in history.sole_coordinators:
                 commit_time = history.find_next_commit_time(outage.end)
                 serving = history.find_state_events(
                     outage.node, ("training", "waiting"), outage.end
@@ -445,7 +440,7 @@ def find_failover_gaps(history):
 
     `is_partial` says that a silo may still have reached the orchestrator.
     """
-    nodes, debts = history.deployment.nodes, history.compute_debts()
+    nodes, debts = history.deployment.nodes, history.debts
     for (step, start), (_, end) in itertools.pairwise(sorted(history.commit_times.items())):
         current = history.find_outages(start, end)
         if not current or step > len(debts):
@@ -500,7 +495,7 @@ def measure_history(history, limits):
     return {
         "committed_steps": len(history.log),
         "steps_off_schedule": sum(a[3] != b for a, b in zip(history.log, schedule, strict=False)),
-        "deferred_plans": sum(map(len, consent_checks.collect_deferred_plans(history).values())),
+        "deferred_plans": sum(map(len, history.deferred_plans.values())),
         "healthy_deferrals": len(list(find_healthy_deferrals(history, limits))),
         "faults": dict(Counter(entry["action"] for entry in history.entries["fault"])),
         "operations": dict(Counter(entry["action"] for entry in operations.values())),

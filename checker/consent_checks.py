@@ -80,19 +80,11 @@ def compute_mixing_ratio(counts, other_counts):
     return differences[:-2].sum() / differences[-1] if differences[-1] else math.inf
 
 
-def collect_deferred_plans(history):
-    """Returns the helper's deferred plans by (step, debts before the step)."""
-    plans = defaultdict(set)
-    for entry in history.entries["deferred_plans"]:
-        for step, debts, counts in entry["items"]:
-            plans[step, tuple(debts) if any(debts) else ()].add(tuple(counts))
-    return plans
-
-
 def check_privacy_bounds(history, limits):
     """The bounds of slow-banks.md, for the committed plans and those in the helper's file."""
-    schedule, plans = history.deployment.schedule["row_counts"], collect_deferred_plans(history)
-    debts = [np.zeros(len(history.silos), int), *history.compute_debts()]
+    schedule = history.deployment.schedule["row_counts"]
+    plans = defaultdict(set, {key: set(item) for key, item in history.deferred_plans.items()})
+    debts = [np.zeros(len(history.silos), int), *history.debts]
     for row, scheduled, debt in zip(history.log, schedule, debts, strict=False):
         if any(a == 0 and b > 1 for a, b in zip(row[3], scheduled, strict=True)):
             plans[row[0], tuple(debt.tolist()) if debt.any() else ()].add(tuple(row[3]))
@@ -115,7 +107,7 @@ def check_privacy_bounds(history, limits):
 def is_within_privacy_bounds(history, step, debts, averages, is_absent):
     """Returns whether a proportional plan for `step` without the absent silos has a margin."""
     counts = averages * ~is_absent * averages.sum() / averages[~is_absent].sum()
-    plans = collect_deferred_plans(history)[step, tuple(debts.tolist()) if debts.any() else ()]
+    plans = history.deferred_plans.get((step, tuple(debts.tolist()) if debts.any() else ()), ())
     if any(not np.array(plan)[is_absent].any() for plan in plans):
         return True
     if len(plans) >= MAX_DEFERRED_PLAN_COUNT:

@@ -1,5 +1,7 @@
 """Indexes the merged records: what was reported, what committed, and which nodes were down."""
 
+import bisect
+import functools
 import itertools
 import math
 from collections import defaultdict
@@ -24,16 +26,26 @@ class Outage:
     certain: tuple = (0, 0)
 
 
+def group_entries(entries, key):
+    groups = defaultdict(list)
+    for entry in entries:
+        groups[entry[key]].append(entry)
+    return groups
+
+
 class History:
+    """The queries use indexes, so nothing may change the entries after the constructor."""
+
     def __init__(self, deployment, entries):
         self.deployment = deployment
         self.training = deployment.job["training"]
         self.is_deferring = self.training.get("straggler_policy") == "defer"
         self.silos = list(deployment.table_sizes)
+        groups = map(deployment.list_coordinators, SERVERS)
+        self.sole_coordinators = {group[0] for group in groups if len(group) == 1}
         self.average_row_counts = np.mean(deployment.schedule["row_counts"], axis=0)
-        self.entries = defaultdict(list)
-        for entry in entries:
-            self.entries[entry["kind"]].append(entry)
+        self.entries = group_entries(entries, "kind")
+        self._node_entries = {}  # By kind, and then by node.
         events = {
             (entry["node"], event["time"], event["event"]): event | {"node": entry["node"]}
             for entry in self.entries["events"]
@@ -49,6 +61,12 @@ class History:
         self.models = self.entries["model"]  # With those of abandoned chains.
         for rewind_count, rewind in enumerate(self.find_operations("rewind"), 1):
             self.remove_rewound_entries(rewind, rewind_count)
+        self._node_entries.clear()
+        self._node_events = group_entries(self.events, "node")
+        self._heartbeats = {
+            host: [entry["time"] for entry in group]
+            for host, group in group_entries(self.entries["heartbeat"], "host").items()
+        }
         self.final_logs = self.get_latest_entries("final_log")
         longest = max(self.final_logs.values(), key=lambda log: len(log["rows"]), default={})
         self.log, self.chain = longest.get("rows", []), longest.get("chain", [])
@@ -56,8 +74,11 @@ class History:
         for entry in self.entries["log"] + self.entries["final_log"]:
             for step, *_, commit_time in entry["rows"]:
                 self.commit_times[step] = min(commit_time, self.commit_times.get(step, math.inf))
+        self._sorted_commit_times = sorted(self.commit_times.values())
+        self._logged_commit_times = sorted(self.commit_times[row[0]] for row in self.log)
         self.reports = self.find_reports()
         self.outages = [*self.find_restarts(), *self.find_interruptions()]
+        self._outage_intervals = np.reshape([(o.start, o.end) for o in self.outages], (-1, 2)).T
 
     def find_operations(self, action):
         """Every host's record has a copy of an operation."""
@@ -113,13 +134,15 @@ class History:
         return {entry.get("node", entry["host"]): entry for entry in self.entries[kind]}
 
     def get_node_entries(self, kind, node):
-        return [entry for entry in self.entries[kind] if entry["node"] == node]
+        if kind not in self._node_entries:
+            self._node_entries[kind] = group_entries(self.entries[kind], "node")
+        return self._node_entries[kind][node]
 
     def find_state_events(self, node, states, after):
         return [
             event
-            for event in self.events
-            if event["node"] == node and event.get("state") in states and event["time"] >= after
+            for event in self._node_events[node]
+            if event.get("state") in states and event["time"] >= after
         ]
 
     def find_reports(self):
@@ -137,7 +160,8 @@ class History:
         return max((step for time, _, step in self.reports if time < before), default=0)
 
     def find_next_commit_time(self, after):
-        return min((time for time in self.commit_times.values() if time > after), default=math.inf)
+        times = self._sorted_commit_times
+        return times[index] if (index := bisect.bisect(times, after)) < len(times) else math.inf
 
     def find_restarts(self):
         """Yields each interval from a process's end to the time that its successor is ready.
@@ -170,7 +194,7 @@ class History:
                 previous_start = start
 
     def get_heartbeats(self, host):
-        return [entry["time"] for entry in self.entries["heartbeat"] if entry["host"] == host]
+        return self._heartbeats.get(host, [])
 
     def find_interruptions(self):
         for entry in self.entries["pause"]:
@@ -189,18 +213,22 @@ class History:
 
     def find_absences(self):
         """Yields (party, start, end) for each interval in which a party certainly cannot work."""
+        intervals_by_node = defaultdict(list)
+        for outage in self.outages:
+            intervals_by_node[outage.node].append(outage.certain)
         for party in (*SERVERS, *self.silos):
             intervals_by_role = {}  # A party needs any one node of each of its roles.
             for name, node in self.deployment.nodes.items():
                 if node.party == party:
-                    own = [outage.certain for outage in self.outages if outage.node == name]
+                    own = intervals_by_node[name]
                     others = intervals_by_role.get(node.role, [(-math.inf, math.inf)])
                     intervals = ((max(a, c), min(b, d)) for a, b in others for c, d in own)
                     intervals_by_role[node.role] = [(a, b) for a, b in intervals if a < b]
             yield from ((party, *item) for item in itertools.chain(*intervals_by_role.values()))
 
     def find_outages(self, start, end):
-        return [outage for outage in self.outages if outage.start < end and outage.end > start]
+        starts, ends = self._outage_intervals
+        return [self.outages[index] for index in np.flatnonzero((starts < end) & (ends > start))]
 
     def find_impaired_parties(self, start, end):
         nodes = self.deployment.nodes
@@ -208,14 +236,24 @@ class History:
 
     def was_deferred_before(self, silo, time):
         """Returns whether the last step that committed before `time` deferred the silo."""
-        step_count = sum(self.commit_times[row[0]] < time for row in self.log)
+        step_count = bisect.bisect_left(self._logged_commit_times, time)
         if not self.is_deferring or not step_count:
             return False
         index = self.silos.index(silo)
-        *_, old_debt, debt = 0, *self.compute_debts()[:step_count, index]
+        *_, old_debt, debt = 0, *self.debts[:step_count, index][-2:]
         return not self.log[step_count - 1][3][index] and debt > min(0, old_debt)
 
-    def compute_debts(self):
-        """Returns the rows that each silo is behind the schedule, after each logged step."""
+    @functools.cached_property
+    def debts(self):
+        """The rows that each silo is behind the schedule, after each logged step."""
         pairs = zip(self.deployment.schedule["row_counts"], self.log, strict=False)
         return np.cumsum([np.subtract(scheduled, row[3]) for scheduled, row in pairs], axis=0)
+
+    @functools.cached_property
+    def deferred_plans(self):
+        """The helper's deferred plans by (step, debts before the step)."""
+        plans = defaultdict(set)
+        for entry in self.entries["deferred_plans"]:
+            for step, debts, counts in entry["items"]:
+                plans[step, tuple(debts) if any(debts) else ()].add(tuple(counts))
+        return dict(plans)
