@@ -300,3 +300,24 @@ def test_end_of_the_orchestrators_partition_makes_no_bank_late(remedy, network):
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the first probes expire too soon")
 def test_start_of_the_orchestrators_partition_defers_no_bank():
     assert simulate_isolated_orchestrator("defer", REGIONAL).abort_reasons == []
+
+
+def simulate_pauses_during_outage(remedy, pauses, outage_start_time):
+    """In a step of 0.7 s, no silo gets a Ping for longer than MIN_ISOLATION_SECONDS."""
+    world = World(remedy, 0.7, 0.08, 50, pauses)
+    world.silent_server = Pause("worker", outage_start_time, 5)
+    return world.run()
+
+
+@pytest.mark.parametrize("start_time", [3, 3.13, 3.31])
+def test_deferred_bank_stays_late_during_a_servers_outage(start_time):
+    pauses = [Pause(NAMES[2], start_time, 8)]
+    outcome = simulate_pauses_during_outage("defer", pauses, start_time + 2)
+    assert outcome.abort_reasons == [f"late: {NAMES[2]}"]
+
+
+@pytest.mark.parametrize("start_time", [3.13, 3.31])
+def test_servers_outage_does_not_delay_the_failover_to_spares_that_answer(start_time):
+    pauses = [Pause(name, start_time, 6) for name in NAMES]
+    outcome = simulate_pauses_during_outage("replica", pauses, start_time + 0.5)
+    assert outcome.longest_gap_seconds < 2

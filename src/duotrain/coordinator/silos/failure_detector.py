@@ -74,7 +74,8 @@ class LatenessDetector:
         self._ledger = ledger
         self._is_server_down = is_server_down
         self._grace_end_seconds = -math.inf
-        self._answer_clock = math.inf  # Of the newest Pong, from any silo.
+        self._silence_clock = math.inf
+        """The time of the first Ping after the newest Pong. A silo sends no Pong without a Ping."""
         self._step_durations: deque[float] = deque(maxlen=STEP_WINDOW)
         self._probes: dict[SiloLink, _Probe] = {}
         self._peak_latencies: dict[tuple[SiloLink, bool], float] = {}
@@ -106,7 +107,7 @@ class LatenessDetector:
         Its connections then recover at different times, which must not defer the last banks.
         """
         silo_indexes = {link.silo_index for link in self._probes}
-        is_silent = self.clock_seconds - self._answer_clock >= MIN_ISOLATION_SECONDS
+        is_silent = self.clock_seconds - self._silence_clock >= MIN_ISOLATION_SECONDS
         if is_silent and len(silo_indexes) > 1 and silo_indexes >= self._ready_silo_indexes:
             for probe in self._probes.values():
                 probe.start_time = self.clock_seconds
@@ -156,6 +157,7 @@ class LatenessDetector:
                 self._probes[link] = probe
             if not probe.has_ping_in_flight:
                 probe.has_ping_in_flight = True
+                self._silence_clock = min(self._silence_clock, self.clock_seconds)
                 link.connection.send(messages.Ping())
 
     def record_latency(self, link: SiloLink, seconds: float, includes_tail: bool = True) -> None:
@@ -167,7 +169,7 @@ class LatenessDetector:
         """Return how long the replica has been late, if this answer ends its lateness."""
         if (probe := self._probes.get(link)) is None:
             return None
-        probe.has_ping_in_flight, self._answer_clock = False, self.clock_seconds
+        probe.has_ping_in_flight, self._silence_clock = False, math.inf
         self._starting_links.discard(link)
         if pong.is_ready and not self.is_behind(link):
             self._record_ready_silo(link.silo_index)
