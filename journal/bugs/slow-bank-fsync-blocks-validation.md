@@ -16,8 +16,11 @@ The thread of the head's periodic fsync was not reused: a blocked one must [not 
 A later change moved the rest of a fault-free run to threads: opening the state directory, the chain and the head, closing the head, and each server process's record of the run's end.
 A server process still acknowledges the end only after that write.
 
-**What stays in an event loop.** A restarted node fsyncs the small state files that it reads, before its first connection. So does a coordinator that changes its role, if it has such files.
+**What stays in an event loop.** A restarted node fsyncs the small state files that it reads, before its first connection. So does a coordinator that changes its role, while it has connections.
+Under `defer`, the helper also writes each new deferred plan in its event loop, with two fsyncs. A trace of restarts and deferrals showed these calls; no slow disk was tried.
+Both are open. The reads are in constructors, and the write is part of the synchronous admission of a plan, so a thread needs new suspension points in elections and proposals. That was not attempted.
 
 **Cost.** One hand-over to a thread per checkpoint, validation and export. A step has none.
 
 **Test.** `test_no_event_loop_calls_fsync_at_the_start_or_the_end_of_a_run` in `tests/cluster/storage/test_blocked_silo_disk.py`.
+`test_no_event_loop_calls_fsync_at_a_restart_or_a_takeover` and `test_no_event_loop_calls_fsync_for_a_deferred_plan` are expected to fail.

@@ -145,3 +145,32 @@ def test_no_event_loop_calls_fsync_at_the_start_or_the_end_of_a_run(tmp_path, si
     """Nor in between. A slow disk would stop the node's heartbeats, and so end its connections."""
     stacks = list_event_loop_fsyncs(tmp_path, silo_layers)
     assert stacks == {"thread"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="StateFile.read_value calls fsync")
+def test_no_event_loop_calls_fsync_at_a_restart_or_a_takeover(tmp_path):
+    log_path = tmp_path / "fsyncs.log"
+    prefix = [sys.executable, "-c", LOOP_FSYNC_SCRIPT, str(log_path)]
+    workspace = create_workspace(tmp_path, (8000, 8000), {"training": {"steps": 10**6}})
+    with workspace.start_cluster(
+        command_prefix=prefix, has_standbys=True, worker_count=1
+    ) as cluster:
+        cluster.wait_until_step(20)
+        for name in "bank-000", "helper":
+            with cluster.take_offline(name):
+                step = cluster.get_status().committed_step
+            cluster.wait_until_step(step + 20)
+    assert set(log_path.read_text().splitlines()) == {"thread"}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="admit_plan writes the helper's file")
+def test_no_event_loop_calls_fsync_for_a_deferred_plan(tmp_path):
+    log_path = tmp_path / "fsyncs.log"
+    prefix = [sys.executable, "-c", LOOP_FSYNC_SCRIPT, str(log_path)]
+    workspace = create_workspace(tmp_path, (8000, 8000), {"training": TRAINING})
+    with workspace.start_cluster(command_prefix=prefix, worker_count=1) as cluster:
+        cluster.wait_until_step(20)
+        with cluster.take_offline("bank-001"):
+            cluster.wait_until_step(cluster.get_status().committed_step + 10)
+            stacks = set(log_path.read_text().splitlines())
+    assert stacks == {"thread"}
