@@ -1,21 +1,26 @@
 # Among 1,000 banks, a step whose deferred plan is refused stalls for half a minute
 
-**Status.** Fixed. It cost only time.
+**Status.** Fixed, but not confirmed at that size. It cost only time.
 
 **Found by.** The [long run](../long-runs.md) with 1,000 banks on separate machines, with 1.5 pauses per second.
 
 **Symptom.** In 4 of 1,300 steps, the orchestrator logged `the step's earlier attempts rule out this deferred plan`, 72 times in all. The longest gaps were 12.3 and 32.7 s, although no bank was away for 4 s.
 
-**Cause.** The helper stores a plan before it accepts it, and the orchestrator only afterwards. In the two traced steps, a second abort came within 0.1 s of the first, so it could overtake the `Accept`.
+**Cause.** The helper stores a plan before it accepts it, and the orchestrator only afterwards. In all four traced steps, a second abort came within 0.1 s of the first, so it could overtake the `Accept`.
 The helper's file was not saved, so that trigger is inferred. A takeover also leaves the helper with more plans than the orchestrator.
 
 The orchestrator then believes that one more deferred plan is allowed. It proposes one whenever a bank is late, and aborts the plan of all banks for it. Among 1,000 banks, about three are paused at any time.
 
 **Fix.** A connected bank that stops answering after the step's first refusal counts as late only after 3 s. So the plan of all banks runs, and waits for each short pause.
 
+**Only the simulation shows the fix.** The run's orchestrator was patched with a first version at step 1,318, and restarted again at step 1,517. Two later steps had refusals, with gaps of 7.1 and 15.7 s.
+The second still aborted three times for late banks, as before the fix. An update of the machine's files before that restart may have restored the old bytecode, or the starved orchestrator saw the pauses as longer than 3 s.
+The machine was gone before that could be checked. The 60-bank run, which lacked the fix, had one such gap of 14.8 s.
+
 | Other option | Why not |
 |---|---|
 | The orchestrator stores a plan before it proposes it | A refused plan would use up the step's count, and could rule out the final plan that the helper names |
+| The orchestrator also stores the plan of an `Accept` that arrives after the abort | It would prevent these refusals, but not those after a takeover. It was not built |
 | The refusal carries the helper's plans | It needs a new message, and does not cover a refusal for incomplete reports after a restart |
 | The 3 s apply to every bank | A session's first step can be refused until the banks have reported, and would then wait 3 s for one paused bank |
 | No further deferral in that step | A refusal for incomplete reports ends once the banks have connected, and a bank may replay for a minute |

@@ -16,7 +16,10 @@ attempts set `has_owner_collectors`, until 100 steps pass without such a series.
 The measure assumes two connections in both modes, so the choice does not oscillate while the loss lasts. It uses the minimum round trip, so a full queue does not count.
 Every bank now stays connected to the owners too. Otherwise, a bank without rows would get only some parts, and wait for the others in every step.
 
-| Option | Obstacle |
+**Result.** On separate machines, with 33 banks and 0.1% loss at one, the fix made 63, 62 and 71 steps per minute. 71c545b1 made 34, 34 and 36 in turn, and 0.3.0 63, 70 and 61.
+[Performance](../../docs/performance.md#packet-loss) has the method. On the emulator, one pair gave 48 against 29. A loss of 1% was not compared.
+
+| Other option | Obstacle |
 |---|---|
 | A node selects BBR for its sockets | Without privileges, it needs BBR in `tcp_allowed_congestion_control`, which normally has only Reno and the system's default. It does not reach a proxy's sockets |
 | The owners collect unless every party has BBR | That loses the gain under CUBIC without loss, and the gain in processor time with 200 banks |
