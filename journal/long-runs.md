@@ -80,3 +80,10 @@ It gave the reference's digest, 2d40ead2, at all 14 banks. [Performance](../docs
 The [run without standbys or faults](where-the-time-goes.md) made 302 on other machines, so the difference is not their measured cost.
 
 The takeover of the orchestrator took 1.6 s, against 1.73 for [0.3.0](rates-of-0.3.0.md#lost-machines). One gap of 1.8 s had no fault. The hosts then withheld about 40% of two server machines.
+
+## The whole epoch against float64
+
+With 60 million rows, the weights of seeds 7, 8 and 9 ended 7.1e-3, 6.2e-3 and 8.4e-3 from float64's, which is about 50 times their distance after 1,000 steps on a smaller table.
+[Numerics](../docs/numerics.md#distance-from-floating-point) has the commands. The oracle was NumPy on the rounded features, because PyTorch's oracle holds all rows in memory. No float32 control ran, and the job has no validation rows, so no metric was compared.
+
+The float64 run took 44 minutes with one BLAS thread, and about 15 with `OPENBLAS_NUM_THREADS=6`.
