@@ -91,3 +91,21 @@ def test_both_coordinators_keep_the_later_clearing(tmp_path, order):
     second.adopt_checks(None, first.find_own_clearing())
     for directory in tmp_path.iterdir():
         assert FailedCheckFile(directory, mock.Mock()).list_required_attempts("bank-a") == [b"2"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="clearings are ordered by count")
+def test_emptied_coordinator_keeps_its_newer_clearing(tmp_path):
+    def open_file(name):
+        return FailedCheckFile(tmp_path / name, mock.Mock(party_name="orchestrator"))
+
+    def clear_new_failure(name, failure, reporter_name):
+        (tmp_path / name).mkdir(exist_ok=True)
+        (tmp_path / name / LOCK_FILE_NAME).touch()
+        open_file(name).record_failure(failure, reporter_name)
+        clear_failed_check(tmp_path / name)
+
+    for attempt_id in b"first", b"second":
+        clear_new_failure("partner", FailedCheck(5, "too large", attempt_id), "bank-a")
+    clear_new_failure("emptied", FailedCheck(9, "too large", b"third"), "bank-b")
+    open_file("emptied").adopt_checks(None, open_file("partner").find_own_clearing())
+    assert open_file("emptied").find_cleared_failure("bank-b") is not None
