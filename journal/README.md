@@ -204,6 +204,7 @@ time, and [docs/](../docs) describes the product. [bugs/](bugs) has one entry pe
 - [The rates of release 0.3.0](rates-of-0.3.0.md)
 - [Where the time goes, in the whole main job and with 200 banks](where-the-time-goes.md)
 - [Many slow banks: two connections per bank](many-slow-banks.md)
+- [The rates of 0.4.0](release-rates.md)
 - [A link that falls to 10 Mbit/s](link-fall.md)
 - [Two connections on links with small packets and losses](two-connections-with-loss.md)
 - [Long runs at the limits](long-runs.md)
