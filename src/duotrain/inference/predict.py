@@ -10,6 +10,7 @@ from threadpoolctl import ThreadpoolController
 from duotrain.data.features import ValueBatch, prepare_rows
 from duotrain.data.readers.ordered_map import open_generator_pool
 from duotrain.data.readers.reader import read_values
+from duotrain.data.sources.files import list_table_files
 from duotrain.data.statistics import clear_untrained_categories
 from duotrain.errors import ConfigError, DataError
 from duotrain.inference.score_writer import write_tables
@@ -70,7 +71,8 @@ def predict_file(
     columns `id_names`, then "score", or "score_0", "score_1" and so on for several classes.
     A failure leaves `output_path` unchanged.
     """
-    if output_path.resolve().is_relative_to(data_path.resolve()):
+    input_paths = data_path, *list_table_files(data_path)  # A part file can be a link.
+    if any(map(output_path.resolve().is_relative_to, map(Path.resolve, input_paths))):
         raise ConfigError(
             f"the scores would replace the data file {data_path}; choose another name"
         )

@@ -463,6 +463,19 @@ def test_int96_id_has_one_unit_in_all_parts(tmp_path):
     assert read_ids(tmp_path / "bank").combine_chunks() == times
 
 
+@pytest.mark.parametrize("batch_row_count", [4, 7, 64])
+def test_int96_time_beside_a_dictionary_stays_in_its_row(tmp_path, monkeypatch, batch_row_count):
+    monkeypatch.setattr(reader, "_MAX_BATCH_ROW_COUNT", batch_row_count)
+    times = pa.array(1709251200123456789 + np.arange(50), pa.timestamp("ns"))
+    channels = pa.array(["web", "pos"] * 25).dictionary_encode()
+    table = TABLE[:50].append_column("c", times).append_column("channel", channels)
+    path = tmp_path / "bank.parquet"
+    pq.write_table(table, path, row_group_size=7, use_deprecated_int96_timestamps=True)
+    batches = list(read_values(create_job(), path, has_labels=False, raw_names=["c", "channel"]))
+    assert [len(batch.raw_columns[0]) for batch in batches] == list(map(len, batches))
+    assert pa.concat_arrays(batch.raw_columns[0] for batch in batches) == times
+
+
 def test_scoring_refuses_an_empty_row_with_too_few_cells(tmp_path):
     (path := tmp_path / "bank.csv").write_text("x,c,y\n1,2,0\n,\n \n4,5,1\n")
     assert scan_table(path).scan_files().row_count == 2

@@ -172,6 +172,19 @@ def test_csv_and_parquet_give_the_same_scores(model_path, table, tmp_path):
     np.testing.assert_allclose(output["score"], predict_table(model_path, table)[:, 0], rtol=1e-12)
 
 
+@pytest.mark.parametrize("link_name", ["month=1", "month=1/part.parquet"])
+def test_scores_do_not_replace_a_linked_part_file(model_path, tmp_path, link_name):
+    (part_path := tmp_path / "export/month=1/part.parquet").parent.mkdir(parents=True)
+    table = pa.table({"score": [1], "amount": [2], "merchant": ["a"], "channel": ["b"]})
+    pyarrow.parquet.write_table(table, part_path)
+    (link_path := tmp_path / "table" / link_name).parent.mkdir(parents=True)
+    link_path.symlink_to(tmp_path / "export" / link_name)
+    for output_path in part_path, tmp_path / "table/month=1/part.parquet":
+        with pytest.raises(ConfigError, match="would replace the data file"):
+            predict_file(model_path, tmp_path / "table", output_path)
+    assert pyarrow.parquet.ParquetFile(part_path).read() == table
+
+
 def test_failed_prediction_changes_no_file(model_path, tmp_path):
     data_path, output_path = tmp_path / "in.csv", tmp_path / "out.csv"
     data_path.write_text("score,amount,merchant,channel\n1,2,a,b\n1,many,a,b\n")

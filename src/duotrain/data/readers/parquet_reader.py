@@ -70,7 +70,7 @@ def read_parquet_cells(
                 stored_types = StoredTypes(part_path, file, found_numbers, rules)
                 int96_names = _list_int96_names(file)
                 exact_times = {
-                    index: _iterate_times(source, name, batch_row_count, "ns")
+                    index: _RowBuffer(_iterate_times(source, name, batch_row_count, "ns"))
                     for index, name in enumerate(found_names)
                     if name in int96_names
                     if rules.reads_cells_strictly or (has_exact_extras and index >= len(names))
@@ -79,14 +79,31 @@ def read_parquet_cells(
                 for columns in _read_columns(
                     part_path, file, partition, found_names, batch_row_count, stored_types, rules
                 ):
-                    for index, times in exact_times.items():
-                        columns[index] = next(times)
                     row_count = len(columns[0])
+                    for index, times in exact_times.items():
+                        columns[index] = times.read_rows(row_count)
                     row_numbers = np.arange(next_number, next_number + row_count)
                     yield CellBatch(columns, row_numbers, ".", part_index, header, indexes)
                     next_number += row_count
         except (OSError, pa.ArrowException) as error:
             raise create_read_error(part_path, error) from error
+
+
+class _RowBuffer:
+    """Gives a separately read column the batch sizes of the other columns.
+
+    Arrow ends a batch at each row group only if one of its columns is a dictionary.
+    """
+
+    def __init__(self, arrays: Iterator[pa.Array]) -> None:
+        self._arrays, self._rows = arrays, pa.nulls(0)
+
+    def read_rows(self, row_count: int) -> pa.Array:
+        while len(self._rows) < row_count:
+            array = next(self._arrays)  # Its type can have a time zone.
+            self._rows = pa.concat_arrays([self._rows.cast(array.type), array])
+        rows, self._rows = self._rows[:row_count], self._rows[row_count:]
+        return rows
 
 
 def _open_parquet_file(source: pa.NativeFile, int96_unit: str) -> pq.ParquetFile:
