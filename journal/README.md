@@ -188,6 +188,7 @@ time, and [docs/](../docs) describes the product. [bugs/](bugs) has one entry pe
 - [Independent reading of the paths that are new since 6bd944d](independent-reading.md)
 - [A second reading of the last changes before 0.3.0](second-reading.md)
 - [A rerun of the independent tests' finds](rerun-of-the-finds.md)
+- [Further cases of the finds on models, metrics and verdicts](models-elsewhere.md)
 - [Contradictions in the manual of 0.3.0](contradictions.md)
 
 ## Measurements

@@ -1,6 +1,6 @@
 # Banks could run different code for a module if it differed only on large inputs
 
-**Status.** Fixed for differences that cover a range of magnitudes, and for sentinel values. Open for narrow intervals.
+**Status.** Fixed for differences that cover a range of magnitudes, and for sentinel values. Open for narrow intervals, which no fingerprint can cover without refusing equal code.
 
 **Found by.** A reading of the manual of 0c1e8b0, which stated it as a limit.
 
@@ -19,8 +19,18 @@ The fingerprint includes it only if the outputs there differ from those of both 
 and a module without such a value keeps its own. That takes 2 more forward passes, and 2 per 16 constants, after [a correction](sentinel-search-on-equal-columns.md). A sentinel that the code hides, as in `2 * x == -1998`, is not found.
 
 **What remains.** The same method does not work for the ends of an interval. A module with `floor` jumps at every integer, so any further constant would change its fingerprint.
-No finite set of inputs finds every difference: for any set, some interval has none of them. Only a hash of the captured graph would. It was not built:
-the graph can change with the PyTorch version or a refactoring, which would refuse correct banks and stored models, and the servers capture no graph.
+
+**Why no probe can close it.** Let a fingerprint evaluate a module at finitely many inputs, chosen in any way from its earlier results. For `nn.Linear`, those inputs leave a gap, so take
+an interval inside it. A module that differs only there returns the same results, so it gets the same inputs and the same fingerprint. That holds unless the probes include every input:
+2^32 values for one column, and 2^(32 n) for a box in n columns. The gradient above 32 is the same case.
+
+Reading the module's constants does not help in general. A module can test any Boolean formula on its inputs' signs with `relu` and sums, and add the result to a linear layer. It equals that layer
+exactly if the formula has no solution. So a fingerprint that is equal for equal functions, and only for them, would decide satisfiability. Every practical one either misses a difference or refuses equal code.
+
+**What comparing the code would break.** A prototype compared the operators and arguments of both captured graphs. It told two interval modules from `nn.Linear`, which the fingerprint does not.
+But it also differed for 7 of 8 pairs of equal modules that have one fingerprint: `F.linear` and `x @ w.T + b`, an in-place ReLU, swapped factors, `x * x` and `x ** 2`, `silu` and its formula,
+`view` and `reshape`, and axis 1 and -1. Only renamed variables kept it. Each such edit, also in a library that the factory imports, would refuse a correct bank, a resumption and `predict` for a stored model.
+Two PyTorch versions were not compared. A hash of the source is stricter still, and misses imported code. The servers also capture no graph, so they could not compare it.
 
 **Cost.** 46 more forward passes of 8 rows per module and start. No step changes.
 

@@ -1,6 +1,6 @@
 # Rows with huge inputs can put the true metric outside its bounds
 
-**Status.** Open, after two failed attempts.
+**Status.** Open, after three failed attempts. No useful fix is possible from what a validation reveals. A change of the protocol could fix it.
 
 **Found by.** A reading of the manual of 0c1e8b0, which stated it as a limit.
 
@@ -42,7 +42,27 @@ the last hidden layer divided by 14 to 55, and the output layer multiplied by th
 This encloses the fourth row, which today's margin misses, and hardly widens a heavy tail's bounds. But the rescaled model has the same rows and scores, and exceeds that margin, so it is no guarantee either.
 It also raises the cost of every private validation's metrics from 565 to 1,363 dealt words per row, and from 778 to 2,160 between the servers, and changes the summary's format. It was not adopted.
 
-**What a fix needs.** After the release, each bank knows its exact `outside_margin_count`. A masked sum of these counts would let every bank withdraw the
+**Why no rule on rows and logits can work.** Before the release, the banks have only their rows and the fixed-point logits, and in a private job less. Bounds that always hold must
+therefore hold for every model that gives those logits. Take 600 rows with inputs of at most 8 and a norm below 14, and 16 hidden units. One unit spreads the logits over 0.03, independently of the label.
+The other 15 read the label's columns with weights of 0.49 * 2^-15, which the servers round to 0, and have output weights of 8 in one model and -8 in the other. Both are within the weight limit.
+Their fixed-point logits are equal bit for bit, and their true ROC AUCs are 1 and 0. So the only valid bounds are 0 and 1, where today's are 0.19 and 0.81.
+
+No row is huge, so counting huge rows as unknown changes nothing there. A valid margin has to assume the worst weights within the limit.
+
+**Third failed attempt.** A prototype gave each row the margin of the [worst-case formula](../../docs/metric-bounds.md#the-distance-to-predicts-logits), once with `weight_limit` as every server layer's norm, and once with the
+true norms. Each job had 20,000 ordinary rows with 4,816 positive ones, and 200 Adam steps. The table has the bounds of average precision without bins, and the median margin.
+
+| Job | Exact | Today's bounds | From the weight limit | From the true norms |
+|---|---|---|---|---|
+| Private, 16 hidden units | 0.711 | 0.708 to 0.714 | 0.407 to 0.889 (0.57) | 0.709 to 0.713 (0.005) |
+| Cut of 16, two hidden layers of 8 | 0.710 | 0.706 to 0.716 | 0.131 to 1.000 (55) | 0.706 to 0.714 (0.01) |
+| Cut of 512, 128 hidden units | 0.724 | 0.722 to 0.727 | 0.131 to 1.000 (41) | 0.693 to 0.754 (0.087) |
+
+Public values give useless bounds for every job. The true norms give valid ones, 12 times as wide as today's for the last job. But those norms are secret, so the servers would have to bound them and move
+each row on shares, at no less than the second attempt's cost. The formula also covers no LayerNorm or PyTorch module.
+
+**What a fix needs.** Either that, or a further sum. After the release, each bank knows its exact `outside_margin_count`. A masked sum of these counts would let every bank withdraw the
 bounds. That is a new kind of record after the export, which every bank must attend, and which was not built. A plain flag would show the servers which bank has such rows.
 
-**Test.** `test_bounds_enclose_the_metrics_of_rows_with_a_huge_input`, which is expected to fail.
+**Test.** `test_bounds_enclose_the_metrics_of_rows_with_a_huge_input`, which is expected to fail, and
+`test_models_with_equal_validation_logits_can_rank_ordinary_rows_in_opposite_orders`.

@@ -16,5 +16,8 @@ For the second, ignoring it gives wrong scores. No function of the file can do b
 This counterexample does not cover a one-hot column, which has no unchanged weight either. A guess from similar weights was not tried, because a wrong one would change a
 correct model's scores. The remedy stays to set the column to null, or to train a new model.
 
+The same holds for notations that an old model takes as different categories. The file has each bucket's weights, but no text. A table with `5411.` and one with another text of that bucket train equal files.
+Scoring `5411` with that bucket is right for the first, and wrong for the second. Any repair would also change scores that a stored model must keep.
+
 **Test.** `test_untrained_columns_of_release_0_1_0_are_found_before_a_layer_norm`, which is expected to fail, and
 `test_null_and_populated_column_can_train_equal_weights_before_a_layer_norm`.

@@ -269,18 +269,25 @@ def read_training_state(path: Path) -> TrainingState | None:
     return state
 
 
+def find_trial_refusal(model: Model, path: Path | str | None) -> str | None:
+    """Return a refusal for the file that `reference` of release 0.3.0 wrote for a trial job."""
+    server_tensors = [each for name, each in model.tensors.items() if name.startswith("server.")]
+    if not model.job.training.trial or not server_tensors or any(map(np.any, server_tensors)):
+        return None
+    return (
+        f"{path} is the output of a trial job, whose server weights are zeros; "
+        "run `duotrain reference` again"
+    )
+
+
 def read_runnable_model(path: Path, allowed_factories: Collection[str]) -> Model:
     """Read a model whose layers the caller will run.
 
     Raise ConfigError, before importing anything, if it names a factory outside `allowed_factories`.
     """
     model = read_model(path)
-    server_tensors = [each for name, each in model.tensors.items() if name.startswith("server.")]
-    if model.job.training.trial and server_tensors and not any(map(np.any, server_tensors)):
-        raise ConfigError(
-            f"{path} is the output of a trial job, whose server weights are zeros; "
-            "run `duotrain reference` again"
-        )
+    if refusal := find_trial_refusal(model, path):
+        raise ConfigError(refusal)
     if missing := sorted(set(list_factories(model.job)).difference(allowed_factories)):
         options = " ".join(f"--factory {factory}" for factory in missing)
         raise ConfigError(

@@ -6,7 +6,7 @@ from pathlib import Path
 from duotrain.compatibility.unchanged_weights import warn_about_undetected_columns
 from duotrain.errors import ConfigError
 from duotrain.inference.untrained_columns import neutralize_untrained_columns
-from duotrain.model_file import read_model, read_runnable_model, save_model
+from duotrain.model_file import find_trial_refusal, read_model, read_runnable_model, save_model
 from duotrain.storage.output_file import replace_file
 
 
@@ -17,6 +17,8 @@ def export_model(model_path: Path, output_path: Path, factories: Collection[str]
         raise ConfigError(f"cannot export to {output_path}; end its name in .safetensors or .onnx")
     if suffix == ".safetensors":
         model = read_model(model_path)
+        if refusal := find_trial_refusal(model, model_path):
+            raise ConfigError(refusal)
         if model.statistics.untrained_columns is None:
             warn_about_undetected_columns(model.job)
         save_model(output_path, model)

@@ -25,6 +25,7 @@ from duotrain.monitoring.status_files import (
     NodeStatus,
     State,
     encode_relative_path,
+    read_dropped_attempt_count,
     read_node_status,
 )
 from duotrain.monitoring.status_writer import HEARTBEAT_INTERVAL_SECONDS, StatusWriter
@@ -198,6 +199,8 @@ class Monitor:
                 if previous_status.rewind_count == self._process_info.rewind_count:
                     self._progress.step = previous_status.committed_step
                 self._dropped_attempt_count = previous_status.dropped_attempt_count
+            else:
+                self._dropped_attempt_count = read_dropped_attempt_count(self.state_directory)
             self.record_event("start", process_id=os.getpid())
             thread = self._writer.start_thread(self._record_long_wait)
             resources.callback(thread.join, HEARTBEAT_INTERVAL_SECONDS)

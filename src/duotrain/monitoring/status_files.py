@@ -139,6 +139,16 @@ def read_events(state_directory: Path) -> list[dict[str, Any]]:
     ]
 
 
+def read_dropped_attempt_count(state_directory: Path) -> int:
+    """Return the newest count in the events, which a power loss does not empty like the status."""
+    try:
+        events = read_events(state_directory)
+    except OSError:
+        return 0
+    counts = (each.get("count") for each in reversed(events) if each["event"] == "dropped_attempt")
+    return next((count for count in counts if type(count) is int), 0)
+
+
 def _encode_other_type(value: object) -> object:
     """Encode NumPy scalars as numbers. Other types, arrays included, give only their name."""
     if getattr(value, "shape", None) == () and hasattr(value, "item"):

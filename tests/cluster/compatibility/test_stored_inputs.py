@@ -120,3 +120,10 @@ def test_data_that_a_new_run_refuses_passes_the_check_and_resumes(tmp_path):
         )
         results = map(json.loads, process.stdout.splitlines())
         assert {each["outcome"] for each in results if each["name"] == "data"} == expected
+
+
+@pytest.mark.parametrize("rules", [RunRules(1, 1), RunRules().inherit_cell_rules(RunRules(1, 1))])
+def test_formula_text_stays_unlisted_for_a_model_of_the_first_release(tmp_path, rules):
+    (path := tmp_path / "bank.csv").write_text('x,c\n1,="007"\n2,007\n')
+    job = create_job(data={"categorical": {"c": {"values": [5, 7]}}}).replace_rules(rules)
+    assert next(read_values(job, path, has_labels=False)).values[1].tolist() == [2, 1]

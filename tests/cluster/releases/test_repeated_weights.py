@@ -2,11 +2,14 @@
 
 import re
 import shutil
+from unittest import mock
 
 import pytest
 
 from duotrain.commit.record import SERVER_NAMES
 from duotrain.model_file import MODEL_FILE_NAME, read_result
+from duotrain.protocol.messages import FailedCheck
+from duotrain.runtime.failed_checks import FailedCheckFile, clear_failed_check
 from support.cluster_harness import create_table, create_workspace, run_cli, write_silos
 from support.fault_injection import runner
 from support.release_harness import (
@@ -151,3 +154,20 @@ def test_early_stopping_before_the_release_step_releases_the_model(tmp_path):
         }
         run.set_run_table(release_step=9)
         assert release_model(run, None) == run.workspace.run_reference(4)
+
+
+def test_validation_that_is_added_after_a_cleared_check_keeps_the_model(tmp_path):
+    workspace = create_workspace(tmp_path, (400, 200), BEST_JOB)
+    with runner.create_run(workspace) as run:
+        train_until_step(run, 6)
+        index = run.read_chain("helper").entries[-1].record.index + 1
+        for name in *SERVER_NAMES, OTHER_NAME:
+            file = FailedCheckFile(run.get_state_directory(name), mock.Mock(party_name=name))
+            file.record_failure(FailedCheck(index, "injected failure"), OTHER_NAME)
+        run.set_run_table(release_step=6)
+        first = release_model(run, None)
+        assert (first["best_step"], list_steps(run, "validation")) == (4, [4])
+        for name in run.nodes:
+            clear_failed_check(run.get_state_directory(name))
+        assert release_model(run, None) == first
+        assert list_steps(run, "validation") == [4, 6]

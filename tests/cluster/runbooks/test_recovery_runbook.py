@@ -129,3 +129,15 @@ def test_release_without_a_bank_that_then_gets_the_model(deployment):
     deployment.wait_for_exit("beta")
     deployment.stop_nodes()
     deployment.verify_run(step)
+
+
+def test_refused_start_with_other_data_keeps_the_profile(deployment):
+    step = deployment.end_early()
+    profile = (path := deployment.directory / "state/alpha/profile.json").read_bytes()
+    command = deployment.commands["alpha"]
+    deployment.commands["alpha"] = command.replace("bank-00", "bank-01")
+    deployment.start_nodes()
+    deployment.wait_for_exit("alpha", expected_status=2)
+    deployment.stop_nodes()
+    assert path.read_bytes() == profile
+    deployment.check_run(step)

@@ -9,7 +9,15 @@ import pytest
 from sklearn.metrics import roc_auc_score
 
 from duotrain import api
-from support.cluster_harness import create_table, create_workspace, write_job, write_silos
+from support.cluster_harness import (
+    TIMEOUT_SECONDS,
+    create_table,
+    create_workspace,
+    write_job,
+    write_silos,
+)
+from support.fault_injection import runner
+from support.release_harness import release_model
 
 pytestmark = pytest.mark.cluster
 
@@ -51,3 +59,34 @@ def test_repeated_run_rebuilds_metrics_that_are_missing_damaged_or_of_other_inpu
     check_metrics("current", table["f2"])
     own_path.unlink()
     check_metrics("current", table["f2"])
+
+
+def read_metrics_file(directory):
+    return json.loads((directory / "bank-000" / "bank-metrics.json").read_text())
+
+
+def test_metrics_follow_a_resumption_and_an_added_incumbent_column(tmp_path):
+    job = {"data": {"validation_fraction": 0.3}}
+    workspace = create_workspace(tmp_path, (200, 100), job)
+    for step in 5, None:
+        digest = workspace.run_cluster(stop_step=step)["model_digest"]
+        assert read_metrics_file(workspace.run_directory)["model_digest"] == digest
+    write_job(workspace.job_path, job | {"validation": {"incumbent_score": "f0"}})
+    workspace.run_cluster()
+    bank = read_metrics_file(workspace.run_directory)["banks"]["bank-000"]
+    assert bank["incumbent"]["row_count"] == bank["model"]["row_count"]
+
+
+def test_finished_silo_waits_for_disk_space_for_its_metrics(tmp_path):
+    workspace = create_workspace(tmp_path, (200, 100), {"data": {"validation_fraction": 0.3}})
+    with runner.create_run(workspace) as run:
+        release_model(run, None)
+        expected = read_metrics_file(workspace.run_directory)
+        (run.get_state_directory("bank-000") / "bank-metrics.json").unlink()
+        (flag_path := run.control.get_full_flag_path("bank-000")).touch()
+        run.start_nodes("bank-000")
+        process = run.nodes["bank-000"].process
+        run.wait_for_output("bank-000", "bank-metrics.json is full")
+        flag_path.unlink()
+        assert process.wait(TIMEOUT_SECONDS) == 0
+    assert read_metrics_file(workspace.run_directory) == expected

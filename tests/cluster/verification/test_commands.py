@@ -20,6 +20,7 @@ from duotrain.cli.main import run_command
 from duotrain.config.consortium import Silo, load_consortium, write_consortium
 from duotrain.errors import DuotrainError
 from duotrain.model_file import MODEL_FILE_NAME, read_model, save_model
+from duotrain.monitoring.status_files import read_node_status
 from duotrain.net.identities.identity import rotate_certificate
 from duotrain.verification.replay import Outputs
 from duotrain.verification.result import get_verification_directory, read_result
@@ -288,3 +289,38 @@ def test_run_of_an_earlier_release_passes(tmp_path, monkeypatch, name):
     monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[2]), prepend=os.pathsep)
     results = verify_distributed(extract_run(name, tmp_path))
     assert {(result.state, result.reason) for result in results} == {("passed", "")}
+
+
+def test_stopped_bank_with_a_stored_failure_keeps_it_and_does_not_exit_with_0(workspace):
+    change_mean((directory := workspace.run_directory / SILO) / MODEL_FILE_NAME)
+    assert verify_distributed(workspace)[0].state == "failed"
+    command = [sys.executable, "-m", "duotrain", *list_bank_arguments(workspace)]
+    with subprocess.Popen(command) as bank:
+
+        def is_connecting():
+            status = read_node_status(get_verification_directory(directory))
+            return status and (status.process_id, status.state) == (bank.pid, "connecting")
+
+        try:
+            wait_until(is_connecting, "start of the bank")
+        finally:
+            bank.terminate()
+    assert (bank.returncode, read_result(directory).state) == (128 + signal.SIGTERM, "failed")
+    write_silos(workspace.data_directory, create_table(150, seed=1), (90, 60))
+    with pytest.raises(DuotrainError, match="differs from the data that the run began with"):
+        verify_distributed(workspace)
+    assert read_result(directory).state == "failed"
+
+
+def test_central_replay_accepts_the_types_of_a_converted_file(tmp_path):
+    days = [date(2024, 3, day) for day in (1, 2, 3)]
+    workspace = create_typed_workspace(tmp_path, [f"{day:%Y%m%d}" for day in days])
+    workspace.run_cluster()
+    convert_merchant_column(workspace, days)
+    assert_verifications_pass(workspace)
+
+
+def test_bank_without_its_result_file_signs_nothing(workspace):
+    (workspace.run_directory / SILO / "result.json").unlink()
+    assert "result.json is missing, or" in run_bank(workspace)
+    assert read_result(workspace.run_directory / SILO) is None

@@ -214,3 +214,11 @@ def test_metrics_client_is_dropped_close_to_the_limit_on_open_files(tmp_path, mo
 
     with reserve_addresses(1) as (address,):
         run_with_monitor(tmp_path, request_health, address)
+
+
+def test_dropped_attempt_count_survives_an_empty_status(tmp_path):
+    """A power loss can leave status.json empty."""
+    for expected_count in 1, 2, 3:
+        run_with_monitor(tmp_path, lambda monitor: monitor.record_dropped_attempt(b"id", "step", 1))
+        assert read_node_status(tmp_path).dropped_attempt_count == expected_count
+        (tmp_path / STATUS_FILE).write_bytes(b"")

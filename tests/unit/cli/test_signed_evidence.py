@@ -680,3 +680,62 @@ def test_audit_of_own_directories_says_that_it_is_partial(run, invoke):
     outcome = invoke("audit", RUN / BANK)
     assert outcome.exit_status == 0
     assert outcome.stdout.splitlines()[-1].startswith("No finding, but the audit is partial")
+
+
+def test_evidence_and_rewind_find_the_files_of_a_directory_without_a_status(run, invoke):
+    """A power loss can leave status.json empty. The copy has no local run around it."""
+    directory = shutil.copytree(RUN / "helper", Path("copies", "helper"))
+    paths = {"consortium_path": CONSORTIUM_PATH, "identity_path": RUN / "identities" / "helper"}
+    texts = {key: os.path.relpath(path, directory) for key, path in paths.items()}
+    store_state_owner(directory, msgspec.structs.replace(read_node_status(directory), **texts))
+    (directory / "status.json").write_bytes(b"")
+    assert invoke("evidence", directory, "-o", "helper.json").stdout.endswith("signed by helper\n")
+    head_hash = read_current_slot(RUN / BANK).head.record_hash.hex()
+    assert invoke("rewind", directory, "--to", head_hash).exit_status == 0
+    assert load_consortium(CONSORTIUM_PATH).run.rewind_count == 1
+
+
+def test_flipped_bit_in_the_party_of_a_status_does_not_refuse_its_owner(run):
+    store_state_owner(RUN / BANK, read_node_status(RUN / BANK))
+    path = RUN / BANK / "status.json"
+    path.write_text(path.read_text().replace(f'"{BANK}"', '"cank-000"'))
+    assert read_node_status(RUN / BANK).party == "cank-000"
+    check_state_owner(RUN / BANK, BANK, "silo")
+
+
+def test_replica_from_a_backup_shares_only_the_start_of_its_seeds(run):
+    directories = RUN / BANK, shutil.copytree(RUN / BANK, RUN / f"{BANK}.1")
+    with (
+        closing(SeedFingerprintLog(directories[0])) as first,
+        closing(SeedFingerprintLog(directories[1])) as second,
+    ):
+        assert run.read_audit(directories[1])["fingerprint_count"] > 0
+        first.generate_seed()
+        second.generate_seed()
+        assert run.read_audit(*directories)["checks"] == set()
+        second.append_seed(first.generate_seed())
+    assert run.read_audit(*directories)["checks"] == {"randomness"}
+
+
+@pytest.mark.parametrize("index_change", [-1, 0, 1])
+@pytest.mark.parametrize("time_change", [-1, 1])
+def test_head_of_a_replica_with_an_equal_host_and_path_is_checked(run, index_change, time_change):
+    def fork_head(node):
+        head = node.silo_head
+        node.silo_head = SiloHead(head.index + index_change, head.step, bytes(range(32)))
+        node.statement |= {"head_hash": node.silo_head.record_hash.hex(), "model": None}
+        node.collected_at += time_change
+
+    paths = [*run.write_files(), write_edited_evidence(BANK, "replica.json", fork_head)]
+    assert "silo_head" in run.read_audit(*paths, *TRUST_OPTIONS)["checks"]
+
+
+def test_key_that_only_the_next_runs_consortium_file_lists_authenticates_nothing(run, invoke):
+    run.write_files()
+    shutil.rmtree(RUN / "identities" / BANK)
+    replace_bank_certificate(generate_identity(BANK, RUN / "identities" / BANK).certificate)
+    consortium = msgspec.structs.replace(load_consortium(CONSORTIUM_PATH), run=RunTable("next"))
+    write_consortium(CONSORTIUM_PATH, consortium)
+    path = write_edited_evidence(BANK, "forged.json", lambda node: None)
+    outcome = invoke("audit", RUN / "helper", path, "--allow-partial")
+    assert "pass that run's consortium file as --consortium" in outcome.get_error()

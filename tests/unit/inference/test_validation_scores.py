@@ -160,3 +160,23 @@ def test_bounds_enclose_the_metrics_of_rows_with_a_huge_input(tmp_path):
     metrics = compute_metrics(job, refine_summary(job, summary, key_arrays))
     logits, _ = compute_logits_and_error_bounds(run.model, run.chunk.rows)
     check_ranking_bounds(metrics, compute_scores(job.model.loss, logits), run.labels)
+
+
+def test_models_with_equal_validation_logits_can_rank_ordinary_rows_in_opposite_orders(tmp_path):
+    """So only bounds of 0 and 1 follow from these rows and logits, although no input is huge."""
+    run = TrainedRun(tmp_path, "private")
+    tensors, rows, labels = run.model.tensors, run.chunk.rows, np.arange(ROW_COUNT) % 2
+    rows.numeric[:] = 8 * 2**16 * labels[:, None]
+    rows.numeric[:, 0] = np.arange(ROW_COUNT) * 2**16 // ROW_COUNT
+    validation_logits, roc_aucs = [], []
+    for sign in 1, -1:
+        for tensor in tensors.values():
+            tensor[:] = 0
+        tensors["server.0.weight"][0, 0] = 1
+        tensors["server.0.weight"][1:, 1:] = 0.49 * 2**-15  # The servers round these to 0.
+        tensors["server.2.weight"][0] = [2**-5] + [8 * sign] * 15
+        validation_logits.append(run.score_rows().compute_fixed_point_logits(run.chunk))
+        logits, _ = compute_logits_and_error_bounds(run.model, rows)
+        roc_aucs.append(compute_ranking_metrics(logits, labels)["roc_auc"])
+    assert np.array_equal(*validation_logits)
+    assert roc_aucs == [1, 0]

@@ -3,11 +3,13 @@
 import numpy as np
 import onnxruntime
 import pyarrow as pa
+import pyarrow.parquet
 import pytest
 
 from duotrain import api
+from duotrain.errors import DataError
 from duotrain.model_file import read_model
-from support.cluster_harness import create_table, create_workspace
+from support.cluster_harness import create_table, create_workspace, write_silos
 
 SOURCE = """
 import torch
@@ -27,6 +29,18 @@ class FrozenEncoder(nn.Module):
 class LogEncoder(nn.Linear):
     def forward(self, inputs):
         return super().forward((inputs + 10).log())
+
+class ReciprocalEncoder(nn.Linear):
+    def forward(self, inputs):
+        return super().forward(inputs) + 1 / (inputs[:, 1:2] + 30)
+
+class EvaluationScale(nn.Module):
+    def __init__(self, in_features, out_features):
+        super().__init__()
+        self.head, self.scale = nn.Linear(in_features, out_features), nn.Parameter(torch.ones(1))
+
+    def forward(self, inputs):
+        return self.head(inputs) * (1 if self.training else self.scale)
 
 class ClampedInputs(nn.Linear):
     def forward(self, inputs):
@@ -119,3 +133,38 @@ def test_column_stays_untrained_if_a_module_freezes_its_weights(
         train_tensors(workspace, steps=2)
     statistics = read_model(workspace.run_directory / "model.safetensors").statistics
     assert statistics.untrained_columns == expected_names
+
+
+@pytest.mark.parametrize("optimizer_type", ["sgd", "adamw"])
+@pytest.mark.parametrize("factory", ["FrozenEncoder", "EvaluationScale"])
+def test_no_optimizer_decays_a_detached_or_evaluation_only_parameter(
+    tmp_path, source_path, factory, optimizer_type
+):
+    module = {"type": "torch", "factory": f"frozen_encoder:{factory}", "out_features": 8}
+    optimizer = {"type": optimizer_type, "lr": 0.05, "weight_decay": 0.1}
+    job = {"model": {"silo": [module]}, "training": {"optimizer": optimizer}}
+    assert train_tensors(create_workspace(tmp_path, job=job))["silo.0.scale"].tolist() == [1]
+
+
+@pytest.mark.parametrize("class_name", ["LogEncoder", "ReciprocalEncoder"], ids=["nan", "infinite"])
+def test_row_with_a_non_finite_module_output_gets_no_score_and_no_metric(
+    tmp_path, source_path, class_name
+):
+    factory = f"frozen_encoder:{class_name}"
+    model = {"silo": [{"type": "torch", "factory": factory, "out_features": 1}], "server": []}
+    workspace = create_workspace(tmp_path, job={"data": {"standardize": False}, "model": model})
+    train_tensors(workspace, steps=2)
+    table = create_table(2, seed=1).drop_columns("f0").append_column("f0", pa.array([0.0, -30.0]))
+    pyarrow.parquet.write_table(table, rows_path := tmp_path / "rows.parquet")
+    with pytest.raises(DataError, match="row 2: the model's output is not finite"):
+        api.predict_file(
+            workspace.run_directory, rows_path, tmp_path / "scores.csv", factories=[factory]
+        )
+    api.export_model(workspace.run_directory, tmp_path / "model.onnx", factories=[factory])
+    rows = np.array([[1.0, 0, 0, 0], [1.0, -30, 0, 0]])
+    session = onnxruntime.InferenceSession(tmp_path / "model.onnx")
+    assert session.run(["is_valid"], {"numeric": rows})[0].tolist() == [True, False]
+    write_silos(workspace.data_directory / "validation", table, [2])
+    paths = workspace.job_path, workspace.data_directory, workspace.run_directory
+    assert "validation" not in api.train_reference(*paths, steps=2)
+    assert not (workspace.run_directory / "bank-metrics.json").exists()

@@ -1,7 +1,10 @@
 """A bank's metrics come from the files that its run scanned, and describe the model beside them."""
 
 import json
+import shutil
 
+import pyarrow as pa
+import pyarrow.csv
 import pytest
 from sklearn.metrics import roc_auc_score
 
@@ -82,3 +85,49 @@ def test_new_model_removes_the_metrics_of_the_earlier_one(workspace):
     paths = workspace.job_path, workspace.data_directory, workspace.run_directory
     api.train_reference(*paths, steps=5, arithmetic="float64")
     assert not (workspace.run_directory / "bank-metrics.json").exists()
+
+
+def test_model_without_validation_rows_removes_the_metrics_of_the_earlier_one(workspace):
+    train_centrally(workspace)
+    shutil.rmtree(workspace.data_directory / "validation")
+    api.train_reference(
+        workspace.job_path, workspace.data_directory, workspace.run_directory, steps=5
+    )
+    assert not (workspace.run_directory / "bank-metrics.json").exists()
+
+
+@pytest.mark.cluster
+def test_replayed_model_does_not_keep_the_metrics_of_the_earlier_one(workspace, tmp_path):
+    workspace.run_cluster(stop_step=5)
+    paths = workspace.job_path, workspace.data_directory, tmp_path / "output"
+    api.train_reference(*paths)
+    assert (tmp_path / "output" / "bank-metrics.json").exists()
+    api.train_reference(*paths, replay_directory=workspace.run_directory / "orchestrator")
+    assert not (tmp_path / "output" / "bank-metrics.json").exists()
+
+
+@pytest.mark.parametrize(("delimiter", "note"), [(",", "two\nlines"), (";", "one line")])
+def test_csv_file_with_integer_scores_is_not_parsed_after_the_start(workspace, delimiter, note):
+    """A multi-line cell, or the search for a decimal mark, takes a pass over the whole file."""
+    scores = (100 * TABLE["f0"].to_numpy()).astype(int)
+    table = TABLE.append_column("current", pa.array(scores))
+    table = table.append_column("note", pa.array([note] + ["-"] * (len(TABLE) - 1)))
+    paths = []
+    for directory, rows in (
+        ("", create_table(200).append_column("current", pa.array(scores[:200]))),
+        ("validation", table),
+    ):
+        (path := workspace.data_directory / directory / "bank-000.parquet").unlink()
+        paths.append(path.with_suffix(".csv"))
+        pyarrow.csv.write_csv(rows, paths[-1], pyarrow.csv.WriteOptions(delimiter=delimiter))
+    write_job(workspace.job_path, {"validation": {"incumbent_score": "current"}})
+
+    def truncate_files(step):
+        for path in paths:
+            path.write_bytes(b"")
+
+    metrics = train_centrally(workspace, truncate_files)
+    assert metrics["model_on_incumbent_rows"] == metrics["model"]
+    assert metrics["incumbent"]["roc_auc"] == pytest.approx(
+        roc_auc_score(TABLE["is_fraud"], scores)
+    )

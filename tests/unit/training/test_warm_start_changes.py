@@ -1,22 +1,25 @@
 """A warm start that changes its job keeps the earlier scores and state, or is refused."""
 
+import dataclasses
 from datetime import date, timedelta
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet
 import pytest
+from msgspec.structs import replace
 
 from duotrain import api
 from duotrain.config.job_file import load_job
 from duotrain.config.run_rules import SETUP_VERSION, RunRules
 from duotrain.data.sources.files import CHECKSUM_FILE_NAME, is_in_s3_copy
 from duotrain.errors import ConfigError
-from duotrain.model_file import read_model
+from duotrain.model_file import read_model, save_model
 from duotrain.nn.optimizers.server import StateScales
 from duotrain.reference import fixed_point
 from support.cluster_harness import create_table, create_workspace, write_job, write_silos
 from support.continuation_harness import create_best_job, merge_jobs
+from support.scale_harness import list_layers
 
 
 def train_model(directory, name, job, table, **options):
@@ -279,3 +282,80 @@ def test_key_without_its_format_is_refused_after_a_model_of_0_3_0(tmp_path, monk
 def test_key_with_one_reading_is_accepted_after_a_model_of_0_3_0(tmp_path, monkeypatch, keys):
     first, second = warm_start_from_0_3_0(tmp_path, monkeypatch, keys)
     assert second == first
+
+
+@pytest.mark.parametrize("operation", ["predict", "onnx", "safetensors", "warm_start"])
+def test_zero_server_weights_of_a_trial_job_are_refused(tmp_path, operation):
+    """`reference` of release 0.3.0 wrote such a file."""
+    job, table = {"data": {"validation_fraction": 0.2}}, create_table(400)
+    train_model(tmp_path, "first", job, table)
+    model = read_model(path := tmp_path / "first/model.safetensors")
+    trial_job = replace(model.job, training=replace(model.job.training, trial=True))
+    tensors = {name: x * (not name.startswith("server.")) for name, x in model.tensors.items()}
+    save_model(path, dataclasses.replace(model, job=trial_job, tensors=tensors))
+    job["model"] = {"warm_start": str(path)}
+    operations = {
+        "predict": lambda: score_cells(tmp_path, "first", ["a"]),
+        "onnx": lambda: api.export_model(path, tmp_path / "export.onnx"),
+        "safetensors": lambda: api.export_model(path, tmp_path / "export.safetensors"),
+        "warm_start": lambda: train_model(tmp_path, "second", job, table),
+    }
+    with pytest.raises(ConfigError, match="whose server weights are zeros"):
+        operations[operation]()
+
+
+def score_populated_column(directory, data, cells, model_changes, **options):
+    """Return the scores of `cells`, whose first is null, after a warm start with the others."""
+    for name, values in ("first", cells[:1]), ("second", cells[1:]):
+        column = pa.array(values * (400 // len(values)), pa.array(cells).type)
+        table = create_table(400).append_column("code", column)
+        if name == "first":
+            train_model(directory, name, {"data": data}, table)
+        else:
+            model = {"warm_start": "first/model.safetensors"} | model_changes
+            train_model(directory, name, {"data": data, "model": model}, table, **options)
+    return score_cells(directory, "second", cells).tolist()
+
+
+ONE_HOT_COLUMN = {"categorical": {"code": {"values": ["a", "b"]}}}, [None, "a", "b"]
+NUMERIC_COLUMN = {"numeric": ["amount", "code"], "standardize": False}, [None, 1.0, -2.0]
+
+
+@pytest.mark.parametrize("column", [ONE_HOT_COLUMN, NUMERIC_COLUMN], ids=["one_hot", "numeric"])
+def test_column_without_values_stays_null_before_a_frozen_linear_layer(tmp_path, column):
+    scores = score_populated_column(tmp_path, *column, {"freeze_silo": True})
+    assert scores == scores[:1] * 3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the setup activates the column")
+def test_column_without_values_stays_null_in_a_release_of_step_0(tmp_path):
+    scores = score_populated_column(tmp_path, *ONE_HOT_COLUMN, {}, steps=0)
+    assert scores == scores[:1] * 3
+
+
+@pytest.mark.parametrize("schedule_type", ["cosine", "linear"])
+def test_decaying_schedule_continues_if_the_first_run_was_the_longer_job(tmp_path, schedule_type):
+    table, training = create_table(400), {"schedule": {"type": schedule_type}, "steps": 10}
+    expected = train_model(tmp_path, "whole", {"training": training}, table)["model_digest"]
+    job = {"model": {"warm_start": "first/continuation.safetensors"}}
+    job["training"] = training | {"step_offset": 6, "steps": 4}
+    for step_count in 10, 6:
+        first_job = {"training": training | {"steps": step_count}}
+        train_model(tmp_path, "first", first_job, table, steps=6)
+        digest = train_model(tmp_path, "second", job, table)["model_digest"]
+        assert (digest == expected) == (step_count == 10)
+
+
+@pytest.mark.xfail(strict=True, raises=ConfigError, reason="wide slots cannot be converted")
+@pytest.mark.parametrize(
+    ("old", "new"),
+    [({"max_grad_norm": 1.0}, {}), ({}, {"optimizer": {"type": "adam", "eps": 1e-6}})],
+    ids=["max_grad_norm", "eps"],
+)
+def test_continued_run_may_change_its_need_for_the_wide_arithmetic(tmp_path, old, new):
+    model, table = {"silo": [], "server": list_layers(64, 64, 32, 1)}, create_table(400)
+    training = {"batch_size": 256, "steps": 2, "optimizer": {"type": "adam"}}
+    train_model(tmp_path, "first", {"model": model, "training": training | old}, table)
+    model["warm_start"] = "first/continuation.safetensors"
+    job = {"model": model, "training": training | new | {"step_offset": 2}}
+    assert train_model(tmp_path, "second", job, table)["steps"] == 2

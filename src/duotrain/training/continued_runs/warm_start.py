@@ -24,7 +24,13 @@ from duotrain.config.job import (
 )
 from duotrain.data.statistics import Statistics
 from duotrain.errors import ConfigError
-from duotrain.model_file import CONTINUATION_FILE_NAME, MODEL_FILE_NAME, Model, read_model
+from duotrain.model_file import (
+    CONTINUATION_FILE_NAME,
+    MODEL_FILE_NAME,
+    Model,
+    find_trial_refusal,
+    read_model,
+)
 from duotrain.nn.added_categories import extend_tensors, find_category_refusal
 from duotrain.nn.optimizers.rule import UpdateRule
 from duotrain.nn.pytorch.module_fingerprint import (
@@ -90,6 +96,8 @@ def find_model_difference(job: Job, model: Model) -> str | None:
 
     Only the factories of `job` are called.
     """
+    if refusal := find_trial_refusal(model, job.model.warm_start):
+        return f"model.warm_start: {refusal}"
     prefix = f"model.warm_start: {job.model.warm_start} was trained with"
     layers = (_list_layers(each, not model.module_fingerprint) for each in (model.job, job))
     for trained_layer, layer in zip_longest(*layers, fillvalue="no further layer"):
