@@ -116,8 +116,8 @@ def read_json_lines(path: Path, required_keys: Collection[str] = ()) -> list[dic
     """
     entries = []
     for generation in (path.with_name(path.name + ".1"), path):
-        try:
-            lines = generation.read_bytes().splitlines()
+        try:  # A link to a device, such as /dev/full, would have no end.
+            lines = generation.read_bytes().splitlines() if generation.is_file() else []
         except FileNotFoundError:
             continue
         for line in lines:
