@@ -10,6 +10,6 @@ training for 1 to 2 s. With one, the full coordinator lost its role, and stayed 
 **Cause.** The retention of up to 1 GiB ignored the free space. A coordinator that is not active prunes only after it has space to copy records.
 
 **Fix.** A server retains nothing for a replica unless its disk has room for four more checkpoint intervals. In the same two runs, 19 MiB or more stayed free, and the standby stayed current.
-Only the active coordinator's disk counts, so a standby with a smaller disk still needs the documented space.
+At first only the active coordinator's disk counted, so [a standby with a smaller disk](standby-disk-stays-full.md) still filled.
 
 **Test.** `test_lagging_spare_does_not_delay_the_pruning_on_a_nearly_full_disk`.

@@ -17,9 +17,10 @@ from duotrain.errors import DiskFullError
 from duotrain.training import sparse_tables, table_slices
 from duotrain.training.model import SplitModel
 from duotrain.training.silo_state import SiloState
-from simulation import schedule, test_continued_runs, test_standbys
+from simulation import schedule, standby_runs, test_continued_runs, test_standbys
 from simulation.checker import Checker
 from simulation.disk_image import DiskImage
+from simulation.process import get_current_process
 from simulation.scenario import Scenario
 from simulation.scripted import start_run
 
@@ -214,6 +215,31 @@ def test_lagging_spare_does_not_delay_the_pruning_on_a_nearly_full_disk():
         run.nodes["bank-000.1"].process.pause(60)
         run.advance_by(10)
         assert [len(ledger.list_checkpoints()) <= 5 for ledger in ledgers] == [True, True]
+
+
+@pytest.mark.parametrize("is_standby_lost", [False, True])
+def test_lagging_spare_does_not_delay_the_pruning_while_a_standbys_disk_is_nearly_full(
+    is_standby_lost,
+):
+    def read_disk_usage(_):
+        is_full = get_current_process().node.name == "helper.1"
+        return mock.Mock(total=2**40, free=0 if is_full else 2**40)
+
+    with (
+        use_slices(4),
+        mock.patch("shutil.disk_usage", read_disk_usage),
+        mock.patch.object(Ledger, "prune", autospec=True, side_effect=Ledger.prune) as prune,
+        standby_runs.start_run(
+            checkpoint_interval=2, replica_counts=(2, 1, 1), standby_names=("helper",)
+        ) as run,
+    ):
+        run.advance_by(12)
+        (ledger,) = {call.args[0] for call in prune.call_args_list if call.args[0].mirror}
+        if is_standby_lost:
+            run.lose_node("helper.1")
+        run.nodes["bank-000.1"].process.pause(60)
+        run.advance_by(10)
+        assert (len(ledger.list_checkpoints()) > 5) == is_standby_lost
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it replays a whole rotation")

@@ -169,6 +169,8 @@ class BatchResult(BaseMessage, frozen=True):
     """Standby to active: whether it durably holds every batch, with the retained payloads."""
 
     is_stored: bool
+    free_bytes: int
+    """Of the standby's disk, which limits the payloads retained for a lagging replica."""
 
 
 class PlanStored(BaseMessage, frozen=True):

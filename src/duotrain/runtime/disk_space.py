@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import shutil
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import TypeVar
@@ -28,6 +29,14 @@ def probe_disk_space(state_directory: Path) -> None:
                 file.write(os.urandom(PROBE_SIZE_BYTES))  # A compressed disk stores no zeros.
         finally:
             path.unlink(missing_ok=True)
+
+
+def read_free_bytes(state_directory: Path) -> int:
+    """Return 0 if the file system cannot be queried."""
+    try:
+        return shutil.disk_usage(state_directory).free
+    except OSError:
+        return 0
 
 
 def _record_wait_event(monitor: Monitor, error: DiskFullError) -> None:

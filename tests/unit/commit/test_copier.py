@@ -10,6 +10,7 @@ from duotrain.commit.errors import SessionError
 from duotrain.commit.history import read_history
 from duotrain.commit.ledger import Ledger
 from duotrain.commit.persistence import parity
+from duotrain.commit.persistence.payload_files import PayloadFiles
 from duotrain.commit.persistence.spool import encode_entries
 from duotrain.commit.record import encode_record
 from support.ledger_pair import JOB_HASH, STORAGE_KEYS, execute_sql, run_with_pair
@@ -57,3 +58,29 @@ async def test_record_without_the_servers_tag_is_refused(pair):
         with pytest.raises(SessionError, match="lacks this server's tag"):
             await standby.create_writer().add_batch(batch, 0)
         assert standby.head == pair.ledgers[0].head
+
+
+@run_with_pair
+async def test_obsolete_payloads_of_an_interrupted_copy_are_removed_before_the_next(pair):
+    """Otherwise they would keep a full disk full, and no later copy could complete."""
+    active, reader = pair.ledgers[0], pair.ledgers[0].create_reader()
+    await pair.commit_kinds("step", "checkpoint", "step")
+
+    async def interrupt_copy():
+        writer, last = standby.create_writer(), reader.get_newest_entry(None)
+        await writer.begin_copy(reader.read_intact_entries)
+        entries = [*await reader.read_entries(standby.record_count, last), last]
+        for digest in await writer.add_batch(encode_entries(entries), active.prune_index):
+            await writer.import_payload(digest, await reader.read_payload(digest))
+
+    def list_digests(name):
+        return PayloadFiles(pair.directories[0].with_name(name)).list_digests()
+
+    with open_standby(pair) as standby:
+        await copy_records(active, standby)
+        own_digests = list_digests("standby")
+        for _ in range(2):
+            records = await pair.commit_kinds("step", "step", "checkpoint", "step")
+            await active.prune(records[-2].index)
+            await interrupt_copy()
+            assert list_digests("standby") == own_digests | list_digests(pair.directories[0].name)

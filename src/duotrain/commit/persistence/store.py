@@ -270,6 +270,21 @@ class Store:
             self._check_all_entries()
             self.needs_full_check = False
 
+    def remove_other_payloads(self, digests: frozenset[bytes]) -> None:
+        """Keep only this chain's payloads and `digests`, which must be all that the peer retains.
+
+        The files of an interrupted copy could otherwise keep the disk too full for any later one.
+        """
+        pending_digests = self._pending.header.payload_digests.values() if self._pending else ()
+        self.payloads.set_retained_digests(
+            self.retained.get_recent_digests().union(pending_digests, digests),
+            self.retained.stable_digests,
+        )
+        try:
+            self.payloads.remove_unreferenced_payloads()
+        finally:
+            self._update_retention()
+
     def finish_synchronization(self) -> None:
         """Note that the peer holds every record of this store."""
         self.confirm_pending()

@@ -23,6 +23,9 @@ FetchEntries = Callable[[int], Awaitable[list[Entry]]]
 class Mirror(Protocol):
     """What a ledger needs from its server's standby."""
 
+    standby_free_bytes: float
+    """The free disk space that a connected standby has last reported, and otherwise infinity."""
+
     def send_payload(self, payload: Words, is_abandoned: Callable[[], bool]) -> None:
         """Start the copy of a payload that a record may name later."""
 
@@ -182,6 +185,8 @@ class ChainWriter:
             digests -= store.retained.get_digests()
         if missing_digests := store.find_missing_digests(sorted(digests)):
             store.begin_synchronization()  # No record references them yet.
+            if not self._has_stored:
+                store.remove_other_payloads(digests)
         return missing_digests
 
     def _store_batches(self, prune_index: int) -> None:

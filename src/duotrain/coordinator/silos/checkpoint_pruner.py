@@ -1,7 +1,6 @@
 """Prunes the log up to the checkpoints that the silos have verified."""
 
 import asyncio
-import shutil
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -9,6 +8,7 @@ from duotrain.commit.ledger import Ledger
 from duotrain.coordinator.silos.record_stream import SiloLink
 from duotrain.protocol import messages
 from duotrain.ring.types import WORD_BYTES
+from duotrain.runtime.disk_space import read_free_bytes
 from duotrain.training.model import SplitModel
 
 MAX_REPLAY_RETENTION_BYTES = 2**30
@@ -82,10 +82,10 @@ class CheckpointPruner:
 
     def _has_free_space(self) -> bool:
         """A standby whose disk is full prunes nothing, so it would stay full."""
-        try:
-            return shutil.disk_usage(self._state_directory).free >= self._min_free_bytes
-        except OSError:
+        mirror = self._ledger.mirror
+        if mirror is not None and mirror.standby_free_bytes < self._min_free_bytes:
             return False
+        return read_free_bytes(self._state_directory) >= self._min_free_bytes
 
     def _find_replay_checkpoint(self, verified_index: int) -> int:
         """Return the newest checkpoint up to verified_index whose pruning interrupts no replay.

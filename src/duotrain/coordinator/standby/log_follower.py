@@ -18,6 +18,7 @@ from duotrain.errors import DiskFullError
 from duotrain.monitoring.monitor import Monitor
 from duotrain.protocol import standby_messages as standby
 from duotrain.protocol.messages import FinalPlan
+from duotrain.runtime.disk_space import read_free_bytes
 from duotrain.runtime.failed_checks import FailedCheckFile
 from duotrain.runtime.options import NodeOptions
 from duotrain.runtime.run_end import RunEndFile
@@ -39,6 +40,7 @@ class LogFollower:
         end_file: RunEndFile,
     ) -> None:
         self._is_orchestrator = server_index == 0
+        self._state_directory = options.state_directory
         self._ledger = ledger
         self._metrics = metrics
         self._final_plan = final_plan
@@ -130,7 +132,8 @@ class LogFollower:
                         stagings.clear()
                         encoded = payload.tobytes()[:size_bytes]
                         is_stored = await self._store_batch(link, writer, message, encoded)
-                        link.connection.send(standby.BatchResult(is_stored))
+                        free_bytes = read_free_bytes(self._state_directory)
+                        link.connection.send(standby.BatchResult(is_stored, free_bytes))
                     case standby.StandbyAdmitted(is_synchronized):
                         await on_admission(is_synchronized)
                     case _:

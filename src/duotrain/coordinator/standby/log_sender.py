@@ -71,6 +71,7 @@ class LogSender:
         self._copied_plan: FinalPlan | None = None
         self._next_index, self._sent_hash = 0, EMPTY_CHAIN_HASH
         self._is_synchronous = False
+        self.standby_free_bytes = math.inf
         self.is_blocked = False
         """The newest copy lacked a record or a payload."""
         self._repair_record_count: int | None = None
@@ -155,7 +156,7 @@ class LogSender:
         try:
             await self._send_records(link)
         finally:
-            self._link, self._is_synchronous = None, False
+            self._link, self._is_synchronous, self.standby_free_bytes = None, False, math.inf
             self._abandonment_checks.clear()
             self._reader.unpin_payloads()
             self._changes.notify()
@@ -243,6 +244,7 @@ class LogSender:
             batch = standby.RecordBatch(len(encoded), is_last, prune_index, outcome)
             link.connection.send(batch, pad_to_words(encoded))
             result = await link.receive_message(standby.BatchResult)
+            self.standby_free_bytes = result.free_bytes
             if result.is_stored:
                 self._stored = snapshot
                 self._changes.notify()
