@@ -32,8 +32,10 @@ from duotrain.agent.runs import OPEN_STATES, Run, get_slot_holders
 from duotrain.agent.settings import Settings
 from duotrain.agent.slots import COORDINATOR, SILO, STANDBY
 from duotrain.agent.spare_nodes import (
+    find_stale_nodes,
     get_failure_reason,
     get_replica_name,
+    has_elected_node,
     has_spare_nodes,
     list_running_nodes,
 )
@@ -48,6 +50,8 @@ runner is stopped, or else started again for a node that died during the final e
 FAILURE_TIMEOUT_SECONDS = 10.0
 """How long a server's runner may outlast a bank's failure. A halt reaches the banks first, and a
 coordinator exits with its cause up to 5 s later."""
+STALE_TIMEOUT_SECONDS = 15.0
+"""How long a coordinator may wait for a failed one. With an empty disk, it does so briefly."""
 RESTART_DELAY_SECONDS = 1.0
 _LOGGER = logging.getLogger(__name__)
 
@@ -64,6 +68,7 @@ class Executor:
         self._occupied_slots: dict[str, int] = {}
         self._stop_times: dict[str, float] = {}
         self._start_times: dict[str, float] = {}
+        self._stale_times: dict[str, float] = {}
         self._current_consortium_ids: set[str] = set()
         self._checked_stop_ids: set[str] = set()
         runs_directory = settings.options.state_directory / RUNS_DIRECTORY_NAME
@@ -79,6 +84,7 @@ class Executor:
             if not files.has_runner():
                 self.running_ids.remove(run_id)
                 self._stop_times.pop(run_id, None)
+                self._stale_times.pop(run_id, None)
                 self._occupied_slots.pop(run_id, None)
                 self._start_times[run_id] = time.monotonic()
                 if run:
@@ -87,6 +93,7 @@ class Executor:
                 self._occupied_slots[run_id] = launch.slot
                 if run:  # Otherwise the audit log has not caught up.
                     self._report_failures(run, files.read_failures(run.revision))
+                    self._report_stale_nodes(run, launch)
                     self._check_runner(run, launch, slots.get(run_id))
         for run in index.list_runs():
             if run.stops and run.id not in self.running_ids | self._checked_stop_ids:
@@ -257,15 +264,28 @@ class Executor:
         if settings.role == "silo":
             reason = "the silo failed; `duotrain runs` at this bank shows the cause"
             reasons = {self._replica_name: reason}
-        if has_spare_nodes(run, settings.name, reasons) or (
-            run.is_fetching and settings.options.replica
-        ):
+        has_spare = has_spare_nodes(run, settings.name, reasons)
+        launch = self._get_files(run.id).read_launch()
+        # In a fetch, either coordinator has every record, and serves the model without votes.
+        if has_spare and launch and launch.revision == run.revision and not run.is_fetching:
+            has_spare = not has_elected_node(launch, reasons)
+        if has_spare or (run.is_fetching and settings.options.replica):
             for name, reason in reasons.items():
                 self._publish_node_state(run, name, "failed", reason)
         # A returning machine first has to learn of the replicas that started in its absence.
         elif settings.role != "silo" or self._store.synchronized_servers:
             reason = get_failure_reason(run, settings.name, reasons)
             self._publish_outcome(run, "failed", step, reason)
+
+    def _report_stale_nodes(self, run: Run, launch: Launch) -> None:
+        """Fail the run if this machine's coordinator cannot take over from the failed one."""
+        is_current = run.state == "training" and launch.revision == run.revision
+        if is_current and (reasons := find_stale_nodes(run, self._settings.name, launch)):
+            now = time.monotonic()
+            if now > self._stale_times.setdefault(run.id, now) + STALE_TIMEOUT_SECONDS:
+                self._report_failures(run, reasons)
+        else:
+            self._stale_times.pop(run.id, None)
 
     def _publish_node_state(self, run: Run, name: str, state: NodeState, reason: str = "") -> None:
         """A node has at most two reports per revision. A verification run has no spare nodes."""

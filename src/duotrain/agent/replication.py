@@ -199,4 +199,5 @@ class Replicator:
                 _LOGGER.info("synchronized with the agent of %s", channel.peer_name)
                 self.disconnected_servers.remove(channel.peer_name)
                 store.synchronized_servers.add(channel.peer_name)
+                store.unconfirmed_run_ids.clear()
                 store.notify_change()

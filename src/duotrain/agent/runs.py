@@ -245,7 +245,7 @@ class Run:
         for stop in self.stops:
             state: RunState = "rejected" if isinstance(stop, Rejection) else "cancelled"
             if is_finished and is_stop_late:
-                return "finished", f"{stop.party} has {state} the run, but after its end"
+                return "finished", f"{stop.party} has {state} the run; that arrived after its end"
             claim = quote_claim(stop.party, stop.reason or state)
             return state, "; ".join(filter(None, [claim, self.describe_release()]))
         if is_finished:

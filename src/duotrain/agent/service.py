@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import logging
 import time
+import tomllib
 from collections.abc import Iterable
 from datetime import UTC, datetime
 from typing import NoReturn
@@ -42,6 +43,10 @@ LOCK_TIMEOUT_SECONDS = 2.0
 RELOAD_TIMEOUT_SECONDS = 2.0
 STOP_TIMEOUT_SECONDS = 15.0
 MIN_PREFIX_LENGTH = 6
+UNCONFIRMED_STOP_REASON = (
+    "no server's agent has confirmed it, so a replica or standby on another machine of this party "
+    "may continue the run and release its model"
+)
 _LOGGER = logging.getLogger(__name__)
 
 
@@ -113,18 +118,40 @@ class Agent:
         """
         settings, index = self._settings, self._store.index
         runs = [run for run in runs if settings.name in run.proposal.approvals]
-        stops = [run.stops[0] for run in runs if run.stops and run.stops[0].party == settings.name]
-        is_server_agent = settings.name in settings.agent_addresses and settings.is_primary
-        if stops and not is_server_agent and not await confirm_statements(settings, stops):
-            raise ConfigError(
-                "this machine has stored the decision and stops its nodes, but no server's agent "
-                "has confirmed it, so a replica or standby on another machine of this party may "
-                "continue the run and release its model; run this command on each such machine, "
-                "or repeat it once a server's agent is back"
-            )
+        if stops := {run.id: run.stops[0] for run in runs if self._needs_confirmation(run)}:
+            self._store.unconfirmed_run_ids.update(stops)
+            if not await confirm_statements(settings, list(stops.values())):
+                raise ConfigError(
+                    "this machine has stored the decision and stops its nodes, but "
+                    f"{UNCONFIRMED_STOP_REASON}; run this command on each such machine, or repeat "
+                    "it once a server's agent is back"
+                )
+            self._store.unconfirmed_run_ids.difference_update(stops)
+            self._write_run_list()
+        await self._wait_for_silos(runs)
         for run in filter(None, (index.find_run(each.id) for each in runs)):
             if release := run.describe_release():
                 raise ConfigError(f"run {run.id} is {run.state}, but {release}")
+
+    async def _wait_for_silos(self, runs: list[Run]) -> None:
+        """Wait for the end of stopped silos, after which the executor reports a model of theirs.
+
+        With `export_interval`, a model is expected before the end.
+        """
+        store, deadline = self._store, time.monotonic() + STOP_TIMEOUT_SECONDS
+        for run in runs:
+            if self._settings.role == "silo" and run.stops and run.id in self.executor.running_ids:
+                if "export_interval" in tomllib.loads(store.read_job(run.id)).get("training", {}):
+                    continue
+                while run.id in self.executor.running_ids and time.monotonic() < deadline:
+                    await store.wait_for_change(POLL_INTERVAL_SECONDS)
+
+    def _needs_confirmation(self, run: Run) -> bool:
+        """Return whether this party has stopped `run`, unless this is a server's main agent."""
+        settings = self._settings
+        is_server_agent = settings.name in settings.agent_addresses and settings.is_primary
+        is_own_stop = bool(run.stops) and run.stops[0].party == settings.name
+        return is_own_stop and settings.name in run.proposal.approvals and not is_server_agent
 
     async def _resolve_id(self, prefix: str) -> str:
         if len(prefix) < MIN_PREFIX_LENGTH:
@@ -148,7 +175,8 @@ class Agent:
         settings, store, running_ids = self._settings, self._store, self.executor.running_ids
         notes = self._approver.notes | self.executor.notes
         server_names = sorted(self._replicator.disconnected_servers)
-        version = len(store.log.keys), notes, set(running_ids), server_names
+        unconfirmed_ids = set(store.unconfirmed_run_ids)
+        version = len(store.log.keys), notes, set(running_ids), server_names, unconfirmed_ids
         if version == self._listed_version:
             return
         runs, directory = store.index.list_runs(), settings.options.state_directory
@@ -182,6 +210,10 @@ class Agent:
                 info.reason = notes.get(info.id) or fetch
             elif run.has_fetch and not info.reason:
                 info.reason = run.describe_fetch_failure(settings.name)
+            # A restarted agent does not know which stops were confirmed.
+            is_unconfirmed = run.id in unconfirmed_ids or not store.synchronized_servers
+            if is_unconfirmed and run.state != "finished" and self._needs_confirmation(run):
+                info.reason += f"; {UNCONFIRMED_STOP_REASON}"
         with contextlib.suppress(OSError):  # On a full disk, the next call writes again.
             content = msgspec.json.encode(RunList(server_names, infos, released_steps))
             write_atomically(directory / RUN_LIST_FILE_NAME, content, PRIVATE_MODE)

@@ -44,6 +44,8 @@ class StatementStore:
         self.index = RunIndex(party_name)
         self.synchronized_servers: set[str] = set()
         """The servers whose agents have sent all of their statements since this agent started."""
+        self.unconfirmed_run_ids: set[str] = set()
+        """The runs that this agent has stopped, until a server's agent confirms or synchronizes."""
         self._party_name = party_name
         self._keys_by_id: dict[str, bytes] = {}
         self._ids_by_party = defaultdict[str, list[str]](list)

@@ -92,6 +92,7 @@ async def _run_on_ledger(options: NodeOptions, server_index: int, monitor: Monit
         check_module_record(state_directory, options.job, ledger)
         limit_reported_step(monitor, ledger)
         async with open_endpoint(options, monitor) as endpoint:
+            endpoint.has_run_begun = lambda: ledger.record_count > 0
             final_plan = FinalPlanStore(
                 state_directory, len(options.consortium.silos), ledger.writes
             )

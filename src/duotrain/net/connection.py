@@ -51,6 +51,8 @@ class Connection:
     peer_role: Role
     listener_nonce: int
     """The process_nonce of the listener's greeting. Only the side that connected has it."""
+    has_run_begun: bool
+    """Likewise from the listener's greeting."""
 
     def __init__(
         self,

@@ -56,6 +56,7 @@ class Greeting(msgspec.Struct, tag="_greeting"):
     worker_index tells a server's processes apart, because they share one certificate.
     process_nonce is random, so it changes when the process restarts.
     starvation_seconds is the longest time for which native code has prevented its heartbeats.
+    has_run_begun is True at a coordinator whose chain has the run's setup.
     """
 
     job_hash: bytes
@@ -65,6 +66,7 @@ class Greeting(msgspec.Struct, tag="_greeting"):
     worker_index: int | None = None
     process_nonce: int = 0
     starvation_seconds: Annotated[int, msgspec.Meta(ge=0)] = 0
+    has_run_begun: bool = False
 
 
 class Probe(msgspec.Struct, tag="_probe"):

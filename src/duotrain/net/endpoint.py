@@ -96,6 +96,8 @@ class Endpoint:
         """The clients whose newest connection had another `[run]` table."""
         self.extra_queued_bytes = 0
         """Raises each new connection's limit on unread output, for a job with large records."""
+        self.has_run_begun: Callable[[], bool] = lambda: False
+        """A coordinator replaces it, to answer `query_run_start`."""
         self._consortium = consortium
         self.certificates = PinnedCertificates(identity, consortium)
         is_silo = consortium.get_party(identity.name)[1] == "silo"
@@ -223,6 +225,12 @@ class Endpoint:
         connection.close()
         return measurement
 
+    async def query_run_start(self, address: Address, expected_name: str) -> bool:
+        """Return whether a coordinator's run has begun. Raise NetworkError if one attempt fails."""
+        connection = await self._open_connection(address, expected_name, is_probe=True)
+        connection.close()
+        return connection.has_run_begun
+
     async def close(self) -> None:
         """Close all listeners and connections, and give sent messages a bounded time to arrive."""
         discard_futures(self._restart_checks.values())
@@ -283,6 +291,7 @@ class Endpoint:
             self._check_shared_inputs(greeting)
             self._check_process(address, expected_name, greeting.worker_index)
             connection.listener_nonce = greeting.process_nonce
+            connection.has_run_begun = greeting.has_run_begun
             self.heartbeats.extend_timeout(connection.stream, greeting.starvation_seconds)
 
     async def _serve_client(
@@ -361,6 +370,7 @@ class Endpoint:
             self._worker_index,
             self._process_nonce,
             round(self.heartbeats.send_thread.longest_starvation_seconds),
+            self.has_run_begun(),
         )
 
     def _check_shared_inputs(self, greeting: Greeting) -> None:

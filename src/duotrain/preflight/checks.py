@@ -11,6 +11,7 @@ from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from dataclasses import astuple, dataclass
 from datetime import UTC, datetime
+from functools import cached_property
 from pathlib import Path
 from typing import Literal
 
@@ -21,7 +22,7 @@ from duotrain.commit.errors import InvalidChainError
 from duotrain.commit.history import read_history_ends
 from duotrain.commit.persistence.database import DATABASE_FILE_NAME
 from duotrain.commit.persistence.payload_files import PAYLOAD_DIRECTORY_NAME
-from duotrain.commit.record import SERVER_NAMES, check_storage_key
+from duotrain.commit.record import EMPTY_CHAIN_HASH, SERVER_NAMES, check_storage_key
 from duotrain.commit.silo_head import read_current_slot
 from duotrain.config.consortium import Address, Server, load_consortium
 from duotrain.config.job import Job
@@ -93,7 +94,7 @@ FSYNC_SAMPLE_COUNT = 5
 RETRY_INTERVAL_SECONDS = 0.25
 REJOIN_REMEDY = (
     "Only a new run is refused: to rejoin one that an earlier release began, keep the job and the "
-    "data, and start the silo after a coordinator"
+    "data, and start the silo after a coordinator. Without --offline, `check` then sees that run"
 )
 
 
@@ -194,7 +195,7 @@ class Preflight:
         return f"{identity.name}, role {self._role}, certificate {fingerprint}"
 
     def _check_consents(self) -> Iterator[CheckResult]:
-        """This precedes every connection."""
+        """Only a query of the coordinators, which shows them nothing, precedes this check."""
         options, run = self._options, self._consortium.run
         check_steps_option(self._job, run, stop_step=None)
         if self._role != "silo":
@@ -204,7 +205,10 @@ class Preflight:
         consents = options.allows_gradient_sharing, options.allows_intermediate_validation
         if not (refusal := find_minimums_refusal(self._model, *consents)):
             yield CheckResult("sharing", "ok", self._check_sharing())
-        elif has_run_begun(read_current_slot(options.state_directory), run):
+        elif (
+            has_run_begun(read_current_slot(options.state_directory), run)
+            or self._has_begun_at_servers
+        ):
             message = f"the silo can fetch a released model, but refuses to train: {refusal}"
             yield CheckResult("sharing", "warning", message)
         else:
@@ -274,7 +278,8 @@ class Preflight:
         paths = fetch_run_tables(self._job, run, storage_key, directory, paths, is_read_only=True)
         summary, results = self._scan_files((*paths, cache_directory), has_begun)
         yield from results
-        if refusal := find_target_refusal(self._job, paths[0], options.state_directory):
+        refusal = find_target_refusal(self._job, paths[0], options.state_directory)
+        if refusal and not self._has_begun_at_servers:
             raise ConfigError(f"{refusal}. {REJOIN_REMEDY}")
         self._row_count = summary.row_count
         row_bytes = 4 * get_record_width(self._job)
@@ -285,7 +290,7 @@ class Preflight:
         )
         yield CheckResult("data", "ok", message)
         refusal = state.model_refusal
-        if refusal and not has_begun:  # Only the setup is refused.
+        if refusal and not (has_begun or self._has_begun_at_servers):  # Only the setup is refused.
             yield CheckResult("data", "failed", f"{refusal}. {REJOIN_REMEDY}")
         profile = restore_baseline(summary.profile, options.state_directory)
         for line in iterate_profile_lines(profile, has_cell_values=True):
@@ -308,7 +313,7 @@ class Preflight:
                     raise
                 errors.append(error)
                 continue
-            if errors and not has_begun:
+            if errors and not (has_begun or self._has_begun_at_servers):
                 raise DataError(f"{errors[0]}. {REJOIN_REMEDY}")
             is_possible = run_version in (0, version)
             if not has_begun or (is_possible and not self._has_other_inputs(job, summary)):
@@ -485,14 +490,7 @@ class Preflight:
         self, server: Server, address: Address, host_link: LinkMeasurement | None, deadline: float
     ) -> LinkMeasurement:
         """Retry an unreachable address until the monotonic time `deadline`."""
-        endpoint = Endpoint(
-            self._identity,
-            self._consortium,
-            self._job_hash,
-            Message,
-            lambda reason: None,
-            self._module_fingerprint,
-        )
+        endpoint = self._create_endpoint()
         try:
             while True:
                 try:
@@ -503,6 +501,46 @@ class Preflight:
                 await asyncio.sleep(RETRY_INTERVAL_SECONDS)
         finally:
             await endpoint.close()
+
+    @cached_property
+    def _has_begun_at_servers(self) -> bool:
+        """Whether a coordinator has the run's setup, which an empty state directory cannot show.
+
+        After a rewind to the empty chain, a coordinator may still have the abandoned setup.
+        """
+        run = self._consortium.run
+        is_restarted = run.rewind_count > 0 and run.get_rewind_hash() == EMPTY_CHAIN_HASH
+        return not (self._options.is_offline or is_restarted) and uvloop.run(self._query_servers())
+
+    async def _query_servers(self) -> bool:
+        """Retry for `wait_seconds` while no coordinator has answered or refused."""
+        endpoint, deadline = self._create_endpoint(), time.monotonic() + self._options.wait_seconds
+        has_answer = False
+        try:
+            while True:
+                for server in self._consortium.servers:
+                    for address in filter(None, [server.address, server.standby]):
+                        try:
+                            if await endpoint.query_run_start(address, server.name):
+                                return True
+                            has_answer = True
+                        except NetworkError as error:
+                            has_answer |= isinstance(error, PeerRefused | ProxyRefused)
+                if has_answer or time.monotonic() > deadline:
+                    return False
+                await asyncio.sleep(RETRY_INTERVAL_SECONDS)
+        finally:
+            await endpoint.close()
+
+    def _create_endpoint(self) -> Endpoint:
+        return Endpoint(
+            self._identity,
+            self._consortium,
+            self._job_hash,
+            Message,
+            lambda reason: None,
+            self._module_fingerprint,
+        )
 
     def _check_speed(self) -> Iterator[CheckResult]:
         options = self._options

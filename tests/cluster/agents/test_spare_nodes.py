@@ -1,11 +1,14 @@
 """Real agents, when a node with a spare fails or a bank leaves in mid-run."""
 
+import json
+import os
 import signal
 from pathlib import Path
 
 import pytest
 
 from duotrain import api
+from duotrain.errors import ConfigError
 from duotrain.storage.state_directory import LOCK_FILE_NAME
 from support.agent_harness import ALPHA, BETA, ENDLESS_JOB, GAMMA, SERVERS, create_agent_consortium
 from support.cluster_harness import wait_until
@@ -79,6 +82,61 @@ def test_run_finishes_without_a_failed_node_of_a_server(agents, node_name):
     assert run.committed_step == agents.wait_for_run(BETA, run_id, "finished").committed_step
     assert list(files.read_failures(0)) == [node_name]
     assert digest == agents.compute_reference_digest(agents.directory / "job.toml")
+
+
+def fail_coordinator(agents, run_id):
+    """Kill north's first coordinator, whose restart then cannot open its lock file."""
+    directory = agents.get_run_files("north", run_id).path
+    (lock_path := directory / "coordinator" / LOCK_FILE_NAME).unlink()
+    lock_path.mkdir()
+    process_ids = json.loads((directory / "processes.json").read_text())
+    os.kill(process_ids["coordinator"][0], signal.SIGKILL)
+    return lock_path
+
+
+@pytest.mark.parametrize("has_term_file", [True, False])
+def test_run_fails_with_a_coordinator_that_has_continued_without_its_standby(agents, has_term_file):
+    """Without the term file, only the standby can tell, after its return."""
+    agents.write_consortium([ALPHA, BETA], has_standby=True)
+    agents.start_agent("north", "--node", "coordinator", "--node", "worker-0")
+    agents.start_agent("north.second", "--node", "standby")
+    agents.start_agents()
+    (run_id,) = agents.submit_job(ENDLESS_JOB)
+    wait_for_progress(agents, "north.second", run_id)
+    agents.stop_agent("north.second", signal.SIGTERM)
+    wait_for_progress(agents, ALPHA, run_id)
+    if not has_term_file:
+        (agents.get_run_files("north", run_id).path / "coordinator" / "term.v1").unlink()
+    lock_path = fail_coordinator(agents, run_id)
+    if not has_term_file:
+        agents.wait_for_run(ALPHA, run_id, "training", lambda run: "coordinator" in run.reason)
+        agents.start_agent("north.second", "--node", "standby")
+    for name in agents.processes:
+        agents.wait_for_run(name, run_id, "failed")
+    assert "Cannot access" in agents.wait_for_run(ALPHA, run_id, "failed").reason
+    lock_path.rmdir()
+    if has_term_file:
+        agents.start_agent("north.second", "--node", "standby")
+    agents.amend_run(run_id)
+    wait_until(lambda: api.list_runs(agents.get_state_directory(ALPHA))[0].is_open, "reopened run")
+    wait_for_progress(agents, ALPHA, run_id)
+
+
+def test_unconfirmed_cancellation_is_shown_until_it_stops_the_other_replica(agents):
+    agents.start_agents()
+    agents.start_agent(replica := f"{ALPHA}.1", "--replica", "1")
+    (run_id,) = agents.submit_job(ENDLESS_JOB)
+    wait_for_progress(agents, replica, run_id)
+    for name in SERVERS:
+        agents.stop_agent(name)
+    with pytest.raises(ConfigError, match="no server's agent has confirmed"):
+        api.cancel_runs(run_id, agents.get_state_directory(ALPHA))
+    assert "may continue the run" in agents.wait_for_run(ALPHA, run_id, "cancelled").reason
+    agents.start_agents()
+    agents.wait_for_run(ALPHA, run_id, "cancelled", lambda run: "may continue" not in run.reason)
+    files = agents.get_run_files(replica, run_id)
+    wait_until(lambda: not files.has_runner(), "end of the replica's runner")
+    assert not list(agents.directory.glob("state/**/model.safetensors"))
 
 
 def test_remaining_parties_release_the_model_without_a_departed_bank(agents):

@@ -1,6 +1,7 @@
 """A run that has ended keeps its state, and `runs` shows only the model that it released."""
 
 import asyncio
+import contextlib
 import json
 
 import pytest
@@ -221,6 +222,11 @@ def test_cancellation_that_no_server_confirms_is_an_error(files, store, monkeypa
         with pytest.raises(ConfigError, match="replica or standby on another machine"):
             asyncio.run(agent._decide(DecisionRequest("cancel", [run_id])))
         assert store.index.find_run(run_id).state == "cancelled"
+    assert "may continue the run" in list_runs(files, store)[0].reason
+    store.unconfirmed_run_ids.clear()
+    assert "may continue the run" not in list_runs(files, store)[0].reason
+    store.synchronized_servers.clear()  # As after a restart.
+    assert "may continue the run" in list_runs(files, store)[0].reason
 
 
 def test_bank_reports_a_model_that_it_got_before_the_cancellation(files, store):
@@ -233,6 +239,28 @@ def test_bank_reports_a_model_that_it_got_before_the_cancellation(files, store):
     assert f"{ALPHA} reports that step 20 had already been released" in run.reason
 
 
+@pytest.mark.parametrize("job", ["", "training.export_interval = 10"])
+def test_cancellation_reports_a_model_that_arrives_while_the_silo_stops(
+    files, store, monkeypatch, job
+):
+    async def confirm_statements(*_):
+        return True
+
+    async def cancel_run():
+        task = asyncio.create_task(agent._decide(DecisionRequest("cancel", [run_id])))
+        await asyncio.sleep(0)
+        write_model_result(files, run_id, 20)
+        agent.executor.reconcile_runners()
+        await task
+
+    monkeypatch.setattr("duotrain.agent.service.confirm_statements", confirm_statements)
+    run_id, agent = start_run(files, store, job=job), Agent(files.load_settings(ALPHA), store)
+    agent.executor.running_ids.add(run_id)
+    with contextlib.nullcontext() if job else pytest.raises(ConfigError, match="step 20 had"):
+        asyncio.run(cancel_run())
+    assert store.index.find_run(run_id).state == "cancelled"
+
+
 def test_operator_ends_a_fetch_by_rejecting_it(files, store):
     run_id = start_run(files, store)
     publish_outcomes(files, store, run_id, PARTIES)
@@ -243,11 +271,17 @@ def test_operator_ends_a_fetch_by_rejecting_it(files, store):
     assert (run.state, run.needs_nodes) == ("finished", False)
 
 
-def test_waiting_for_a_failed_run_is_an_error(files, store):
+@pytest.mark.parametrize("state", ["failed", "cancelled", "rejected"])
+def test_waiting_for_a_failed_run_is_an_error(files, store, state):
     run_id = start_run(files, store)
-    publish_outcomes(files, store, run_id, [BETA], "failed")
+    statements = {
+        "failed": Outcome(party=BETA, run_id=run_id, revision=0, state="failed"),
+        "cancelled": Cancellation(party=BETA, run_id=run_id),
+        "rejected": Rejection(party=BETA, run_id=run_id, proposal_id=run_id, reason="no"),
+    }
+    publish_statement(files, store, statements[state])
     list_runs(files, store)
-    with pytest.raises(DuotrainError, match="is failed"):
+    with pytest.raises(DuotrainError, match=f"is {state}"):
         print_runs([run_id], state_directory=files.directory, waits=True)
     print_runs(state_directory=files.directory, waits=True)
 

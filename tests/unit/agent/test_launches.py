@@ -113,13 +113,17 @@ def test_run_resumes_after_one_of_its_banks_has_left_the_file(files, store):
     assert started_ids == [run.id]
 
 
-def test_finished_bank_signs_no_further_outcome(files, store):
+@pytest.mark.parametrize(("refusal", "conflict"), [("no consent", ""), ("", "same seed")])
+def test_finished_bank_signs_no_further_outcome(files, store, refusal, conflict):
     run = approve_run(files, store)
     get_run_files(files.directory, run.id).job_path.touch()
     outcome = Outcome(party=ALPHA, run_id=run.id, revision=0, state="finished")
     publish_statement(files, store, outcome)
     statement_count = len(store.log.keys)
-    create_executor(files, store, Assessment(refusal="no consent"))[0].reconcile_runners()
+    executor, _ = create_executor(files, store, Assessment(refusal))
+    executor._approver.find_disclosure_conflict = lambda _: conflict
+    executor.reconcile_runners()
+    assert executor.notes[run.id] == (refusal or conflict)
     assert len(store.log.keys) == statement_count
 
 

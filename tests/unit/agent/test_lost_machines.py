@@ -2,6 +2,7 @@
 
 import asyncio
 
+import msgspec
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
@@ -9,9 +10,17 @@ from hypothesis import strategies as st
 from duotrain.agent.approver import Approver
 from duotrain.agent.assessment import Assessment
 from duotrain.agent.executor import Executor
-from duotrain.agent.run_files import Launch, RunnerResult, get_run_files, write_json_file
+from duotrain.agent.run_files import (
+    Launch,
+    NodeCommand,
+    RunnerResult,
+    get_run_files,
+    write_json_file,
+)
 from duotrain.agent.runs import RunIndex
 from duotrain.agent.statements import Amendment, Approval, Assignment, Layout, Outcome, Submission
+from duotrain.coordinator.standby.terms import TERM_FILE_NAME, StoredTerm
+from duotrain.storage.state_file import StateFile
 from support.agent_harness import ALPHA, BETA, GAMMA
 from support.agent_statements import (
     PARTIES,
@@ -104,6 +113,23 @@ def test_server_fails_with_the_last_node_of_a_kind(files, store, names):
         run = reconcile_machine(files, store, run_id, "north", "failed", node_names=[name])
         assert run.state == expected_state
     assert ("coordinator" if has_standby else "worker-0") in run.reason
+
+
+@pytest.mark.parametrize(
+    ("was_elected", "launch_time", "expected_state"),
+    [(True, 0.0, "failed"), (False, 0.0, "training"), (True, 2.0**40, "training")],
+)
+def test_elected_coordinator_has_no_spare(files, store, was_elected, launch_time, expected_state):
+    """A term file from before the launch may be a backup's."""
+    files.write_consortium([ALPHA, BETA], has_standby=True)
+    run_id = start_run(files, store, Layout(1, (True, False)))
+    directory = (run_files := get_run_files(files.directory, run_id)).path / "standby"
+    term = msgspec.msgpack.encode(StoredTerm(2, was_elected=was_elected))
+    StateFile(directory / TERM_FILE_NAME, tuple[bytes, bytes]).replace_value((b"key", term))
+    nodes = (NodeCommand("standby", str(directory), ()),)
+    write_json_file(run_files.launch_path, Launch(0, 0, None, nodes, time=launch_time))
+    run = reconcile_machine(files, store, run_id, "north", "failed", node_names=["standby"])
+    assert run.state == expected_state
 
 
 def test_halt_is_named_while_the_standby_is_down(files, store):

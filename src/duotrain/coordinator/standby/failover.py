@@ -31,6 +31,8 @@ from duotrain.coordinator.standby.takeover_timer import (
     TakeoverTimer,
 )
 from duotrain.coordinator.standby.terms import (
+    STALE_DETAIL,
+    TERM_FILE_NAME,
     StoredTerm,
     TermMachine,
     create_link_term,
@@ -49,10 +51,8 @@ from duotrain.runtime.run_end import RunEndFile, wait_until_idle
 from duotrain.runtime.run_state_file import RunStateFile
 from duotrain.system.concurrency import Notifier, create_thread_pool, run_first
 
-TERM_FILE_NAME = "term.v1"
 MAX_FINAL_RECONNECTION_COUNT = 5
 VOTE_DETAIL = "cannot reach this server's other coordinator, and awaits the banks' votes"
-STALE_DETAIL = "cannot reach this server's other coordinator, which may have newer records"
 UNSYNCHRONIZED_DETAIL = "the active coordinator has yet to synchronize with the other server"
 INCOMPLETE_COPY_REASON = (
     "The run has ended, but the active coordinator could not supply every record, so this state "

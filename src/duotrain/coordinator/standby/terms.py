@@ -28,6 +28,9 @@ from typing import Literal, NamedTuple
 
 from duotrain.protocol.standby_messages import ChainPosition, CoordinatorRole, ReplicaState, Vote
 
+TERM_FILE_NAME = "term.v1"
+STALE_DETAIL = "cannot reach this server's other coordinator, which may have newer records"
+
 LinkAction = Literal["lead", "follow", "discard", "refuse", "exit"]
 
 
