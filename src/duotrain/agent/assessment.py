@@ -181,7 +181,12 @@ def _name_policy_keys(message: str) -> str:
 
 
 def _find_model(job: "Job", digest: str, request: AssessmentRequest) -> WarmStart | None:
-    """Prefer the run's own copy, and then any file that is not the output of an evaluation."""
+    """Prefer the run's own copy, and then any file that is not the output of an evaluation.
+
+    Two runs with one digest have differently sealed continuation files, and all banks need the
+    same. So until the run has begun, a continuation file in the policy precedes every other.
+    """
+    from duotrain.commit.silo_head import read_current_slot
     from duotrain.model_file import (
         CONTINUATION_FILE_NAME,
         MODEL_FILE_NAME,
@@ -200,7 +205,11 @@ def _find_model(job: "Job", digest: str, request: AssessmentRequest) -> WarmStar
     ]
     paths += [*sorted(runs_directory.glob(f"*/{digest}")), *map(Path, request.policy.models)]
     own_path, evaluation_output = runs_directory / request.run_id / digest, None
-    for path in own_path, *paths:
+    paths.insert(0, own_path)
+    with contextlib.suppress(DuotrainError):
+        if needs_state and not read_current_slot(own_path.parent / SILO):
+            paths[:0] = map(Path, request.policy.models)
+    for path in paths:
         with contextlib.suppress(DuotrainError, OSError):
             # The hash comes first, so a file that is replaced meanwhile fails the later copy.
             warm_start = WarmStart(digest, str(path), hashlib.sha256(path.read_bytes()).hexdigest())

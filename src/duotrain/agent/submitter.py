@@ -28,6 +28,8 @@ TIMEOUT_SECONDS = 30.0
 CONFIRMATION_TIMEOUT_SECONDS = 10.0
 RETRY_DELAY_SECONDS = 0.25
 MIN_HANDSHAKE_TIMEOUT_SECONDS = 3.0
+MAX_IDLE_SECONDS = 10.0
+"""An agent closes a silent connection, as while a slow link carries a sweep to the other server."""
 
 
 def create_submissions(
@@ -143,7 +145,11 @@ async def _send_request(member: Member, request: SubmitRequest) -> None:
                 for name in member.agent_addresses:
                     channels[name] = await open_channel(member, name, timeout_seconds)
                     stack.callback(channels[name].close)
+                idle_deadline = time.monotonic() + MAX_IDLE_SECONDS
                 for name in channels:
+                    if time.monotonic() > idle_deadline:
+                        channels[name] = await open_channel(member, name)
+                        stack.callback(channels[name].close)
                     was_stored, may_be_stored = may_be_stored, True
                     await channels[name].send_message(request)
                     reply = await channels[name].receive_message()

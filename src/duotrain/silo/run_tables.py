@@ -1,5 +1,7 @@
 """Finds the local paths of a silo's tables, which for S3 depend on its stored run."""
 
+import contextlib
+import os
 from pathlib import Path
 
 from duotrain.commit.record import EMPTY_CHAIN_HASH
@@ -16,6 +18,7 @@ from duotrain.silo.state_files.table_digest import (
     compute_table_digest,
     read_stored_setup_version,
 )
+from duotrain.storage.atomic_file import PRIVATE_DIRECTORY_MODE, create_directory
 from duotrain.system.exit_status import is_transient_error
 from duotrain.training.model import SplitModel
 from duotrain.training.silo_rows.silo_data import SiloData
@@ -29,6 +32,17 @@ def has_run_begun(slot: HeadSlot | None, run: RunTable) -> bool:
     )
 
 
+def _restore_link_target(cache_directory: Path) -> None:
+    """An agent's run has a relative link into the agent's cache, which may have been deleted.
+
+    The target of an absolute link may be on a disk that is not mounted, so it is not created.
+    """
+    with contextlib.suppress(OSError):  # Not a link, or the cache's first write has the error.
+        if not (target := cache_directory.readlink()).is_absolute():
+            path = Path(os.path.realpath(cache_directory.parent / target))
+            create_directory(path, PRIVATE_DIRECTORY_MODE)
+
+
 def fetch_run_tables(
     job: Job,
     run: RunTable,
@@ -39,9 +53,10 @@ def fetch_run_tables(
     is_read_only: bool = False,
 ) -> TablePaths:
     """Apply `fetch_tables`. The stored table digest identifies the copies of the run's rows."""
+    cache_directory = state_directory / CACHE_DIRECTORY_NAME
+    _restore_link_target(cache_directory)
     if not any(map(is_s3_path, filter(None, paths))):
         return paths
-    cache_directory = state_directory / CACHE_DIRECTORY_NAME
     has_digest = TableDigestFile(state_directory, b"").has_digest()
     version = read_stored_setup_version(state_directory)
 

@@ -3,6 +3,8 @@
 import json
 import shutil
 import signal
+import subprocess
+import sys
 from pathlib import Path
 
 import psutil
@@ -243,6 +245,51 @@ def test_second_month(agents, tmp_path):
     for name in ALPHA, GAMMA:
         assert agents.wait_for_run(name, second_id, "finished").model_digest == expected_digest
     assert [run.id for run in api.list_runs(agents.get_state_directory(GAMMA))] == [second_id]
+
+
+def test_policy_selects_among_continuation_files_of_one_digest(agents, tmp_path):
+    agents.start_agents()
+    training = {"steps": 4, "optimizer": {"type": "adam", "lr": 0.01}}
+    run_ids = sorted(agents.submit_job({"training": training})[0] for _ in range(2))
+    (digest,) = {
+        agents.wait_for_run(name, run_id, "finished").model_digest
+        for name in (ALPHA, BETA)
+        for run_id in run_ids
+    }
+    shutil.rmtree(agents.get_run_files(BETA, run_ids[0]).path)
+    job = {"model": {"warm_start": digest}, "training": training | {"step_offset": 4, "steps": 3}}
+    (run_id,) = agents.submit_job(job)
+    assert "the same file" in agents.wait_for_run(BETA, run_id, "failed").reason
+    path = agents.get_run_files(ALPHA, run_ids[0]).path / "silo" / "continuation.safetensors"
+    agents.write_policy(BETA, models=[str(path)])
+    wait_until(lambda: "reloaded" in (tmp_path / f"{BETA}.log").read_text(), "reload")
+    agents.amend_run(run_id)
+    directory = agents.get_state_directory(BETA)
+    wait_until(lambda: api.list_runs(directory)[-1].state != "failed", "reopened run")
+    write_job(tmp_path / "central.toml", {"training": training | {"steps": 7}})
+    expected_digest = agents.compute_reference_digest(tmp_path / "central.toml")
+    assert agents.wait_for_run(BETA, run_id, "finished").model_digest == expected_digest
+
+
+def test_silo_starts_without_its_agent_after_the_cache_is_deleted(agents):
+    agents.start_agents()
+    (run_id,) = agents.submit_job(ENDLESS_JOB)
+    agents.wait_for_step(BETA, run_id, 1)
+    agents.stop_agent(BETA, signal.SIGTERM)
+    files = agents.get_run_files(BETA, run_id)
+    options = ["--job", files.job_path, "--consortium", files.consortium_path]
+    options += ["--identity", agents.get_identity_directory(BETA), "--allow-gradient-sharing"]
+    options += ["--data", agents.directory / "all" / f"{BETA}.parquet"]
+    options += ["--state-dir", files.path / "silo"]
+    shutil.rmtree(cache_directory := agents.get_state_directory(BETA) / "cache")
+    assert run_cli("check", "--offline", *options).returncode == 0
+    shutil.rmtree(cache_directory)
+    step = agents.wait_for_run(ALPHA, run_id, "training").committed_step
+    with subprocess.Popen([sys.executable, "-m", "duotrain", "silo", *options]) as process:
+        try:
+            agents.wait_for_step(ALPHA, run_id, step + 20)
+        finally:
+            process.terminate()
 
 
 def test_continued_run_and_evaluations_without_gradient_sharing(agents, tmp_path):

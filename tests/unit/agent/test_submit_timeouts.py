@@ -1,4 +1,4 @@
-"""A frozen proxy leaves a submission enough time for the next IP address."""
+"""A submission outlasts a frozen proxy, a slow agent and a slow link."""
 
 import asyncio
 from unittest import mock
@@ -30,3 +30,23 @@ def test_submission_outlasts_frozen_proxies_and_slow_agents(
     member = mock.Mock(agent_addresses=["north", "south"])
     asyncio.run(submitter._send_request(member, SubmitRequest([])))
     assert channel.send_message.await_count == 2
+
+
+def test_second_server_gets_a_sweep_whose_upload_exceeds_the_idle_timeout(monkeypatch):
+    clock, receiver_names = mock.Mock(return_value=0.0), []
+
+    async def open_channel(_member, name, _max_handshake_seconds=TIMEOUT_SECONDS):
+        async def send_message(_):
+            if clock() > open_time + TIMEOUT_SECONDS:
+                raise ConnectionClosed("the connection was closed")
+            clock.return_value += 2 * TIMEOUT_SECONDS
+            receiver_names.append(name)
+
+        open_time, receive_message = clock(), mock.AsyncMock(return_value=SubmitReply())
+        return mock.Mock(send_message=send_message, receive_message=receive_message)
+
+    monkeypatch.setattr(submitter, "time", mock.Mock(monotonic=clock))
+    monkeypatch.setattr(submitter, "open_channel", open_channel)
+    member = mock.Mock(agent_addresses=["north", "south"])
+    asyncio.run(submitter._send_request(member, SubmitRequest([])))
+    assert receiver_names == ["north", "south"]
