@@ -12,7 +12,7 @@ only the run's state.
 
 **Fix.** `cancel` succeeds only once a server's agent has stored it, and is refused on the party's own evidence of a release. The first
 final state stays, and a bank reports a model that it got before the stop ([decision](../agent-final-states.md)). Without a server's agent,
-no message can reach the other replica, so the command fails and names that remedy.
+no message can reach the other replica, so the command fails and names that remedy ([what remains](unconfirmed-cancellation-shown-as-final.md)).
 
 **Cost.** `cancel` takes one round trip, or 10 s to fail.
 

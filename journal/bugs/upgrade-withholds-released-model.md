@@ -12,7 +12,7 @@
 refuses only the setup, so it can join a run that has begun. `check` warns in a begun run's directory, and an agent ignores these minimums for a fetch.
 
 **Cost.** An unfinished run below them halts after the silos connect, not before. A new run's silo refuses after it has read its table, at the setup or after
-10 s without a server. With an empty directory, `check` cannot tell a fetch from a new run, so it fails and names the way to rejoin.
+10 s without a server. With an empty directory, `check` [asks the coordinators](check-refuses-a-fetch.md).
 
 **Test.** `tests/unit/training/test_release_bound.py::test_bank_of_a_begun_run_can_connect_for_its_model_but_not_train`,
 `test_fetch_of_a_released_model_ignores_the_later_minimums`, `test_empty_silo_fetches_a_model_below_the_later_minimums`.

@@ -10,7 +10,7 @@ from typing import Any
 import tomli_w
 
 from duotrain.agent.policy import Policy, load_policy
-from duotrain.agent.run_files import read_json_file
+from duotrain.agent.run_files import RUNS_DIRECTORY_NAME, RunFiles, read_json_file
 from duotrain.agent.run_list import RUN_LIST_FILE_NAME, RunList
 from duotrain.agent.runner import PYTHON_COMMAND
 from duotrain.agent.slots import SLOT_PORT_STRIDE, get_slot_address
@@ -90,6 +90,9 @@ def create_local_agents(
         replace_file(policy_path, tomli_w.dumps(policy).encode())
     for node in nodes:
         (node.state_directory / RUN_LIST_FILE_NAME).unlink(missing_ok=True)
+        for files in map(RunFiles, node.state_directory.glob(f"{RUNS_DIRECTORY_NAME}/*")):
+            if files.has_runner():  # It has outlived a killed agent, and has the earlier ports.
+                files.request_stop()
     orchestrator, helper = (
         Server(name, own[1], tuple(own[2:]), certificates[name], agent=own[0])
         for name, own in zip(SERVER_NAMES, (addresses[::2], addresses[1::2]), strict=True)

@@ -1,5 +1,6 @@
 """A run's nodes get the consents, model and layout that were approved."""
 
+import os
 import tomllib
 
 import pytest
@@ -16,7 +17,7 @@ from duotrain.agent.launch_plan import (
     write_run_inputs,
 )
 from duotrain.agent.local import create_local_agents
-from duotrain.agent.run_files import get_run_files, write_json_file
+from duotrain.agent.run_files import acquire_lock, get_run_files, write_json_file
 from duotrain.agent.slots import get_layout
 from duotrain.agent.statements import Assignment, Layout, Outcome
 from duotrain.config.consortium import load_consortium
@@ -189,6 +190,17 @@ def test_local_agents_use_a_new_data_directory_and_keep_other_keys(files, tmp_pa
     policy = tomllib.loads(policy_path.read_text())
     assert policy["datasets"]["local"]["data"] == str(tmp_path / "february" / f"{ALPHA}.parquet")
     assert policy["max_steps"] == 7
+
+
+def test_local_agents_stop_the_runners_that_have_the_earlier_ports(files, tmp_path):
+    run = RunDirectory(tmp_path / "consortium")
+    live, ended = (get_run_files(run.path / "agents" / ALPHA, name) for name in ("live", "ended"))
+    for each in live, ended:
+        each.path.mkdir(parents=True)
+        each.launch_path.touch()
+    with os.fdopen(acquire_lock(live.lock_path)):
+        create_local_agents(run, tmp_path / "all", files.addresses)
+    assert (live.launch_path.exists(), ended.launch_path.exists()) == (False, True)
 
 
 def test_banks_failure_does_not_hide_the_cause_of_a_halt(files, store, monkeypatch):
