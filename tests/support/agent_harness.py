@@ -131,8 +131,10 @@ class AgentConsortium:
 
     def wait_for_step(self, machine, run_id, step):
         def has_step():
-            runs = api.list_runs(self.get_state_directory(machine))
-            return any(run.id == run_id and run.committed_step >= step for run in runs)
+            with contextlib.suppress(ConfigError):  # The agent has yet to create its directory.
+                runs = api.list_runs(self.get_state_directory(machine))
+                return any(run.id == run_id and run.committed_step >= step for run in runs)
+            return False
 
         wait_until(has_step, f"step {step} at {machine}")
 

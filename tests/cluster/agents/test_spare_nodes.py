@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 
 from duotrain import api
+from duotrain.agent.spare_nodes import has_elected_node
 from duotrain.errors import ConfigError
 from duotrain.storage.state_directory import LOCK_FILE_NAME
 from support.agent_harness import ALPHA, BETA, ENDLESS_JOB, GAMMA, SERVERS, create_agent_consortium
@@ -104,6 +105,8 @@ def test_run_fails_with_a_coordinator_that_has_continued_without_its_standby(age
     (run_id,) = agents.submit_job(ENDLESS_JOB)
     wait_for_progress(agents, "north.second", run_id)
     agents.stop_agent("north.second", signal.SIGTERM)
+    launch = agents.get_run_files("north", run_id).read_launch()
+    wait_until(lambda: has_elected_node(launch, ["coordinator"]), "election")
     wait_for_progress(agents, ALPHA, run_id)
     if not has_term_file:
         (agents.get_run_files("north", run_id).path / "coordinator" / "term.v1").unlink()
