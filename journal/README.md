@@ -161,6 +161,7 @@ time, and [docs/](../docs) describes the product. [bugs/](bugs) has one entry pe
 - [One address per server, and outbound proxies](proxies.md)
 - [Agents: a set of signed statements as the only state](agents.md)
 - [Final states and departed parties under agents](agent-final-states.md)
+- [The further cases of the agents' finds](agents-elsewhere.md)
 - [Supervising a local run](local-launcher.md)
 - [Predicting steps per minute in `check`](speed-prediction.md)
 
