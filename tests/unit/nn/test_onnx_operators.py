@@ -56,6 +56,7 @@ from support.module_examples.operators import (
     create_traced_layers,
 )
 from support.module_harness import get_factory_name
+from support.onnx_fixtures import create_job
 
 LARGE_TARGET_LOSS = 'type = "mse", target_std = 1e6'
 
@@ -128,6 +129,28 @@ def test_recurrent_layers_are_within_the_tolerance_and_have_named_nodes():
     *step_graphs, _ = iterate_graphs(check_scores(create_recurrent_layers, LARGE_TARGET_LOSS))
     assert step_graphs
     assert all(node.name for graph in step_graphs for node in graph.node)
+
+
+def test_recurrent_layers_run_after_categorical_columns():
+    name = get_factory_name(create_recurrent_layers)
+    job = create_job(
+        'numeric = ["a"], categorical.b = { values = ["web", "pos"] }, '
+        "categorical.c = { buckets = 8, embedding_dim = 2 }",
+        f'{{ type = "torch", factory = "{name}", out_features = 1 }}',
+    )
+    float_model = FloatModel(job)
+    weights = float_model.layout.create_initial_weights(0)
+    tensors, statistics = (
+        float_model.layout.to_tensors(weights),
+        Statistics(np.zeros(1), np.ones(1)),
+    )
+    session = create_session(build_onnx_model(Model(job, tensors, statistics, 0)))
+    values, texts = np.array([[0.5], [-2.0]]), np.array([["pos", ""], ["web", ""]], object)
+    (logits,) = session.run(["logits"], {"numeric": values, "categorical": texts})
+    rows = Rows(
+        encode_fixed(values, FEATURE_FRACTION_BITS), np.array([[1, 0], [0, 0]]), np.zeros(2)
+    )
+    np.testing.assert_allclose(logits, float_model.compute_logits(weights, rows), 0, atol=1e-9)
 
 
 @pytest.mark.parametrize("factory", [MaskedAttention, InputAngle])

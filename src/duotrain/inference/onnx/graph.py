@@ -89,6 +89,10 @@ def build_onnx_model(model: Model) -> onnx.ModelProto:
     result = _create_model(
         helper.make_graph(builder.nodes, job.name, builder.inputs, outputs, builder.initializers)
     )
+    if list_factories(job):
+        # The layers were checked with this shape. ONNX Runtime needs it for a `Scan`, and cannot
+        # infer it from categorical columns.
+        result.graph.value_info.append(features)
     properties = {
         "numeric_columns": json.dumps(job.data.numeric),
         "categorical_columns": json.dumps(sorted(job.data.categorical)),
