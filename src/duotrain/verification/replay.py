@@ -102,6 +102,7 @@ class Replay:
     def run_attempt(self, session: Session, snapshot_step: int) -> Outputs:
         """Replay the chain from the snapshot. This blocks, so call it in a thread."""
         self.sealed_states.check_seeds(session.initial_seeds, session.final_seeds)
+        session.completed_step = snapshot_step  # CentralRun already sends the setup's terms.
         names = [entry.name for entry in self.chain.setup.roster if entry.name != self.silo_name]
         with contextlib.ExitStack() as resources:
             thread_count = min(self.process_count or MAX_THREAD_COUNT, get_core_count())
@@ -115,7 +116,6 @@ class Replay:
                 resources.callback(run.row_pool.close)
             if snapshot_step:
                 run.load_snapshot(self.snapshots.read_snapshot(snapshot_step))
-            session.completed_step = snapshot_step
 
             def complete_step(step: int) -> None:
                 session.completed_step = step

@@ -284,6 +284,12 @@ class RecordStarts(Interceptor):
             self.record_event("start", step=message.snapshot_step)
         super().handle_input(connection, message, payload)
 
+    def handle_output(self, connection, message, *arrays):
+        is_first_term = isinstance(message, messages.TermHalf) and message.sum_index == 0
+        if is_first_term and connection.peer_name == HELPER:
+            self.record_event("first_term", step=message.completed_step)
+        super().handle_output(connection, message, *arrays)
+
 
 def test_deferred_run_passes_through_kills_without_reusing_a_stream(get_runner, tmp_path):
     runner = get_runner(DEFERRING, "defer")
@@ -315,6 +321,8 @@ def test_deferred_run_passes_through_kills_without_reusing_a_stream(get_runner, 
         cluster.wait_until(lambda: all(r.state == "passed" for r in cluster.list_results()), "pass")
     starts = [event["step"] for event in cluster.control.find_events(event="start")]
     assert starts[:4] == [0, 0, 25, 0]
+    # The servers publish a term's step as their committed_step.
+    assert 25 in [event["step"] for event in cluster.control.find_events(event="first_term")]
     events = cluster.control.find_events(event="stream")
     counts = Counter((event["node"], event["key"]) for event in events)
     assert len(counts) > 1000
