@@ -93,6 +93,8 @@ def test_absent_bank_has_not_consented_to_a_model_below_the_minimums(tmp_path):
         run.nodes["orchestrator"].flags["absence-timeout"] = 1
         assert f"rows of {REFUSING_NAME}" in expect_halt(run, 3, "orchestrator", REFUSING_NAME)
         assert list_steps(run, "export") == []
+        warning = run.wait_for_output("orchestrator", f"is released without {REFUSING_NAME}")
+        assert "unless it needs every bank's consent" in warning
 
 
 @pytest.mark.parametrize(

@@ -7,6 +7,7 @@ from duotrain.coordinator.planning.party_waits import PartyWaits
 from duotrain.coordinator.release_gate import ReleaseGate
 from duotrain.errors import ConfigError
 from duotrain.protocol import messages
+from duotrain.protocol.release_policy import requires_consent
 from duotrain.runtime.options import NodeOptions
 from duotrain.training.bank_metrics import check_evaluation_rows
 from duotrain.training.schedule import ChainHead, Kind, get_next_kind, get_stop_step
@@ -61,9 +62,11 @@ class RecordSchedule:
         self.waits.absent_names = names = await self.gate.wait_for_absent_names(
             stop_step, options.absence_timeout_seconds
         )
+        is_private = not requires_consent(self._context.model)
+        condition = ", unless it needs every bank's consent" if is_private else ""
         self.skip_to_export(
-            f"without {', '.join(names)}, and without a new validation; only the banks that "
-            "are present have confirmed that the servers hold every committed step"
+            f"without {', '.join(names)}, and without a new validation{condition}; only the banks "
+            "that are present have confirmed that the servers hold every committed step"
         )
 
     async def choose_next_kind(self, position: ChainHead) -> Kind | None:
