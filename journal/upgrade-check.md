@@ -1,4 +1,6 @@
-# The upgrade to 0.3.0, checked from a user's side
+# The upgrades to 0.3.0 and 0.4.0, checked from a user's side
+
+The [last section](#the-upgrade-to-040) is about 0.4.0, and the others about 0.3.0.
 
 ## Problem
 
@@ -97,3 +99,69 @@ All 7 cases of the last review passed. Of the 115 scripts from 6bd944d that stil
 | A range error that names two layers | 1 | Fails, as the known issues say |
 
 The scripts with private jobs were run again with lowered minimums, so that none passes only by the new refusal. The six attacks on 6bd944d patch internals that no longer exist, and were not ported.
+
+## The upgrade to 0.4.0
+
+An independent tester ran the programs of 2c5c32f, 6bd944d, d26514a and 0c1e8b0, each from `git archive` and `python setup.py build_ext --inplace`,
+and continued with 0.4.0.dev3 by the changelog and the compatibility page. The runs had 2 banks and 6,000 to 140,000 rows, or 6 banks under `defer`,
+and up to 1,500 steps of 128 rows. All programs shared one Python environment, so no dependency had the version of an old release's time.
+
+### Commands
+
+`OLD` is the earlier release's program. *Start* means both coordinators, both workers and both silos, with the commands of the deployment guide.
+
+```text
+OLD synth . --silos 2 --rows 6000 --profile fraud-team --fraud-rate 0.05
+OLD keygen NAME; OLD consortium ...           # then start OLD, and SIGKILL every node after step 50 of 200
+cp -a state killed                            # then start OLD again, which gives the expected digest
+OLD predict state/alpha data/beta.parquet --output old.csv
+mv state finished; cp -a killed state
+duotrain check --offline --total-rows 6000 --identity NAME --state-dir state/NAME ...   # then start duotrain
+duotrain predict state/alpha data/beta.parquet --output new.csv
+duotrain verify job.toml --data-dir data --run-dir state/south --model state/alpha/model.safetensors
+duotrain orchestrator|helper|silo --verify ...
+duotrain evidence STATE_DIR... --output NAME.json; duotrain export state/alpha --output m.onnx
+duotrain audit north.json south.json alpha.json beta.json --consortium consortium.toml --model m.onnx --require-verification
+duotrain report state/alpha --with north.json --with south.json --with beta.json --model m.onnx
+```
+
+The run that the old program finished also got `predict`, the verification run and the audit. Before 0c1e8b0, its `evidence` needs
+`--identity` and `--consortium`, as the upgrade steps of 0.3.0 say.
+
+### Results
+
+*Passed* means that a replay had the model's digest, and that the audit passed.
+
+| Begun with | Case | Result |
+|---|---|---|
+| All four | The commands above, for a job with embeddings and AdamW, and for a private job with consent | Passed. The old digest, and a score difference of 0 |
+| All four | `local` under `defer`, killed after 20 steps without a paused bank; with standbys for 0c1e8b0 | Passed. The old program's replay has the same digest |
+| All four | `local --replicas 2`, killed while it waits for a paused bank | Passed |
+| 0c1e8b0 | The commands above with standbys, after a takeover | Passed. The old digest and scores |
+| 0c1e8b0 | `local` with early stopping and `release_best` (with silo layers, and private), a continued run, a private warm start, a sparse table, a PyTorch module | Passed. The old digest, last step, best step, metrics and scores |
+| 0c1e8b0 | Both first coordinators, both standbys or one coordinator lost before the upgrade, and not started again | The run finished, and the audit passed |
+| 0c1e8b0 | A server killed in mid-backfill; a rewind approved before the upgrade, with and without further steps; a failed range check, released and then cleared | Passed |
+| 0c1e8b0 | A private job within the new minimums, without consent | Passed, with the digest of the old reference |
+| 0c1e8b0 | The same with `adam` and `weight_decay` | `check` warns, and the nodes halt with the reason. With consent it passed, with that digest |
+| 0c1e8b0 | A verification that the old program had finished, or had left after step 200 of 700 | The audit calls the model verified |
+| 0c1e8b0 | One server and one bank upgraded first; later all nodes downgraded and upgraded again | The nodes name protocol versions 13 and 14. Passed |
+| 0c1e8b0 | Agents, with and without standbys, with finished, verified, training, queued and pending runs. Then an emptied bank, a restored server and a fetch | Every run finished. The five that were verified and audited have the old reference's digest |
+| 0c1e8b0 | Agents after a departure, a rotation and a cancellation. Both servers restored, a rewind by amendment, two rotations, two emptied agents and a warm start | The states stayed, and the runs finished |
+| d26514a, 0c1e8b0 | CSV tables that a new run refuses, and a bank that is emptied after the upgrade | Passed. The old digest and scores |
+| 2c5c32f, 0c1e8b0 | Both servers restored to a backup from before the upgrade, then the halt's `rewind` | Passed |
+| d26514a | Both servers emptied, then the all-zero rewind | Passed |
+| 0c1e8b0 | Encrypted identities, one restored from before its rotation, and a newer backup in place of a rewind | Passed |
+| 2c5c32f | Three rotations during training, then an emptied server | Passed |
+| 6bd944d | A release without a bank, and the added validation | Passed |
+| 0c1e8b0 | The same for a private job below the minimums | It halts until the bank is back, and then passed |
+| 0c1e8b0 | `pip install --upgrade` in a new environment, then the tutorial and the deployment guide of 0.3.0 with other ports | Status 0. No option or default of a command is gone |
+
+Not run: tables in S3, proxies, a bank's own CA, the systemd units and separate machines.
+
+### What was wrong
+
+- [A resumed verification's servers showed step 0](bugs/resumed-verification-shows-step-0.md), and [a warning reported a release that was then refused](bugs/warning-reports-refused-release.md).
+- The changelog lacked how to give the new consent under agents. The approval of 0.3.0 states none, so the run fails once even if the policy has it, and needs an amendment.
+- It lacked that `runs --json` has no `model_digest` or `validation` for a verification that 0.3.0 finished. That release showed the verified run's newest model, and
+  did not store which one it had verified. A new verification shows both.
+- It said that `validation.jsonl` has mode 0600. A finished run's file keeps 0644.
