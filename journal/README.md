@@ -182,7 +182,7 @@ time, and [docs/](../docs) describes the product. [bugs/](bugs) has one entry pe
 - [Testing an orchestrator that deviates](deviating-orchestrator.md)
 - [Checking that a failed range check cannot be hidden](tampering-tests.md)
 - [Fixtures of the release](release-fixtures.md)
-- [The upgrade to 0.3.0, checked from a user's side](upgrade-check.md)
+- [The upgrades to 0.3.0 and 0.4.0, checked from a user's side](upgrade-check.md)
 - [An independent check of the promises](independent-check.md)
 - [The independent check of release 0.3.0](release-check.md)
 - [Independent review of messages, interleavings and fault tests](independent-review.md)
