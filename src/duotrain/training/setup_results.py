@@ -47,6 +47,12 @@ from duotrain.training.class_minimums import (
     create_comparison_term,
     decode_comparison,
 )
+from duotrain.training.collision_comparison import (
+    check_bucket_collisions,
+    compare_buckets,
+    count_collision_words,
+    create_collision_term,
+)
 from duotrain.training.setup_sums import normalize_moments
 from duotrain.training.silo_rows.silo_data import DataSummary
 from duotrain.training.spelling_conflicts import (
@@ -80,8 +86,9 @@ def create_setup_term(
     totals = summary.inputs.weight_totals if job.data.weight else ()
     classes = create_comparison_term(job, summary.inputs, len(row_counts), training_row_count)
     spellings = create_spelling_term(job, summary.spelling_flags)
+    buckets = create_collision_term(job, summary.bucket_entries)
     formats = [_hash_key_formats(silo_name, summary.key_formats)] * len(_get_key_format_span(job))
-    words = np.array([*flags, *spellings, *formats, *totals, *classes, *hashes], np.int64)
+    words = np.array([*flags, *spellings, *buckets, *formats, *totals, *classes, *hashes], np.int64)
     return np.concatenate([summary.moments[: get_released_moment_count(job)], words])
 
 
@@ -106,6 +113,8 @@ async def reduce_setup_sum(engine: Engine[T], job: Job, summed_terms: T) -> T:
         parts += [await engine.truncate(sums, 2), flags[start:]]
     if span := _get_spelling_span(job):
         parts.append(await compare_spellings(engine, summed_terms[span.start : span.stop]))
+    if span := _get_collision_span(job):
+        parts.append(await compare_buckets(engine, summed_terms[span.start : span.stop]))
     if span := _get_key_format_span(job):
         parts.append(summed_terms[span.start : span.stop])
     if span := _get_weight_span(job):
@@ -236,6 +245,7 @@ def check_notations(job: Job, released: Words, earlier: Statistics | None) -> No
         _check_key_formats(job, released, earlier)
     if job.get_rules().reads_cells_strictly and not job.training.is_evaluation:
         check_spellings(job, released[_get_spelling_span(job)])
+        check_bucket_collisions(job, released[_get_collision_span(job)])
 
 
 def _check_key_formats(job: Job, released: Words, earlier: Statistics) -> None:
@@ -300,8 +310,13 @@ def _get_spelling_span(job: Job) -> range:
     return range(start, start + count_spelling_words(job))
 
 
+def _get_collision_span(job: Job) -> range:
+    start = _get_spelling_span(job).stop
+    return range(start, start + count_collision_words(job))
+
+
 def _get_key_format_span(job: Job) -> range:
-    start, spec = _get_spelling_span(job).stop, job.data
+    start, spec = _get_collision_span(job).stop, job.data
     has_key = bool(spec.split_key) and 0 < spec.validation_fraction < 1
     return range(start, start + (has_key and job.get_rules().hashes_key_formats))
 

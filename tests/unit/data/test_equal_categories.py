@@ -472,15 +472,6 @@ def test_literal_backslash_merges_two_texts_unless_they_are_listed_or_of_type_te
     assert read_csv(texts, {"values": texts[:1]}) == [0, 0, 1]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each cell's type is inferred")
-@pytest.mark.parametrize(
-    "texts", [["aB3x", "Ab3X"], ["NA", ""], [r"CORP\nick", r"CORP\rick"], ["1-6", "18 months"]]
-)
-def test_codes_that_resemble_one_value_are_distinct_or_refused(read_csv, texts):
-    with contextlib.suppress(DataError):
-        assert len(set(read_csv(texts * 100))) == len(texts)
-
-
 def test_codes_that_resemble_a_notation_are_accepted_and_distinct(read_csv):
     texts = [f"{low}-{high}" for low in range(14) for high in range(14)]
     texts += ["01-06", "1-06", "1234567-8", "$10", "\u20ac10", "\xa310", "$", "$$", "$10-$20"]

@@ -9,9 +9,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from duotrain.config.job import Job, MseSpec
+from duotrain.data.code_collisions import BucketEntry, list_bucket_entries
 from duotrain.data.input_summary import InputSummary
 from duotrain.data.preparation.cache import Scan
 from duotrain.data.preparation.holdout_selector import BatchSplit, HoldoutSelector
+from duotrain.data.profiling.code_sample import check_collisions
 from duotrain.data.profiling.extreme_values import TailLimits
 from duotrain.data.profiling.notation_census import NotationCensus
 from duotrain.data.profiling.profile_warnings import check_repetition, check_rounded_cells
@@ -21,7 +23,7 @@ from duotrain.data.profiling.row_samples import RowSampler, hash_rows
 from duotrain.data.readers.cells import CellBatch
 from duotrain.data.readers.reader import TableReader
 from duotrain.data.sources.copies import check_copied_parts
-from duotrain.data.sources.files import list_table_files
+from duotrain.data.sources.files import is_parquet_table, list_table_files
 from duotrain.data.sources.manifests import check_manifests
 from duotrain.data.sources.silo_names import find_holdout_entry
 from duotrain.data.statistics import encode_moments
@@ -137,10 +139,21 @@ class TableScanner:
             encode_moments(self.row_count, moments).tobytes(),
             profiler.create_profile(),
             msgspec.structs.replace(
-                suspects, has_date_like_keys=self._key_census.has_date_like_keys
+                suspects,
+                has_date_like_keys=self._key_census.has_date_like_keys,
+                bucket_entries=self._check_codes(),
             ),
             self._sampler.hashes.tobytes(),
             inputs=msgspec.structs.replace(self._inputs, column_forms=profiler.get_column_forms()),
             holdout_bitmap=memoryview(selector.create_bitmap() if selector else b""),
             holdout_profile=selector.create_profile() if selector else None,
         )
+
+    def _check_codes(self) -> dict[str, list[BucketEntry]]:
+        """Refuse a collision within the table, and return what the setup compares."""
+        entries_by_column = {}
+        for name, counter in self._profiler.category_counters.items():
+            if codes := counter.code_sample.list_codes():
+                check_collisions(self._path, name, codes)
+                entries_by_column[name] = list_bucket_entries(codes, is_parquet_table(self._path))
+        return entries_by_column

@@ -5,6 +5,7 @@ from typing import Literal
 
 import msgspec
 
+from duotrain.data.code_collisions import BucketEntry
 from duotrain.data.statistics import ColumnMoments
 
 SuspectForm = Literal["rounded", "regional date", "invisible", "notation"]
@@ -79,7 +80,8 @@ class SuspectCells(msgspec.Struct, frozen=True):
 
     `form_counts` counts the rows of hashed columns by form. `holdout_entry` is a
     name like `split=test` inside a directory of part files. `spelling_flags` has results of
-    `list_spelling_flags`. `has_date_like_keys` is that of `NotationCensus`.
+    `list_spelling_flags`. `has_date_like_keys` is that of `NotationCensus`. `bucket_entries` has
+    results of `list_bucket_entries`.
     """
 
     form_counts: dict[str, dict[SuspectForm, int]]
@@ -88,6 +90,7 @@ class SuspectCells(msgspec.Struct, frozen=True):
     repetition: RepeatedPart | RepeatedRange | None
     spelling_flags: dict[str, list[int]] = {}
     has_date_like_keys: bool = False
+    bucket_entries: dict[str, list[BucketEntry]] = {}
 
 
 def summarize_moments(row_count: int, moments: ColumnMoments) -> NumberProfile:

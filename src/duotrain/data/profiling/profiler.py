@@ -7,6 +7,7 @@ import numpy as np
 
 from duotrain.config.job import CategoricalSpec, Job, MseSpec
 from duotrain.data.cell_forms import CellForm, ColumnForm
+from duotrain.data.profiling.code_sample import CodeSample
 from duotrain.data.profiling.extreme_values import NO_TAIL_LIMITS, ExtremeValueFinder, TailLimits
 from duotrain.data.profiling.merged_codes import CodeSpellings
 from duotrain.data.profiling.notation_census import NotationCensus
@@ -36,6 +37,7 @@ class CategoryCounter:
         self.form_counts: Counter[SuspectForm] = Counter()
         self.cell_forms: set[CellForm] = set()
         self.spellings = CodeSpellings()
+        self.code_sample = CodeSample()
         self.census = NotationCensus()
         self._is_listed = spec.values is not None
         self._null_index = spec.category_count - 1 if self._is_listed else 0
@@ -58,6 +60,7 @@ class CategoryCounter:
     def add_counter(self, later: "CategoryCounter") -> None:
         """Add the counter of the next batch."""
         self.spellings.add_spellings(later.spellings)
+        self.code_sample.add_sample(later.code_sample)
         self.census.add_census(later.census)
         self.form_counts.update(later.form_counts)
         if "other" not in self.cell_forms:

@@ -144,6 +144,10 @@ class CategoryDecoder:
                 counter.spellings.add_cells(raw_texts, texts, distinct.positions, location)
                 if self._is_strict:
                     counter.census.add_cells(texts, distinct.positions, location)
+                # Any other stored type has one text per value.
+                is_text = pa.types.is_string(distinct.cells.type)
+                if self._is_strict and is_text and not pa.types.is_decimal(stored_type):
+                    counter.code_sample.add_cells(raw_texts, texts, distinct.positions)
             counter.add_cells(texts.__getitem__, indexes, distinct.positions)
             for form in filter(None, classify_cells()):
                 counter.cell_forms.add(form)

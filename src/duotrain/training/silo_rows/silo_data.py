@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 from duotrain.config.job import Job
 from duotrain.data.batching.batches import BatchStream
 from duotrain.data.cell_forms import ColumnForm, check_validation_forms
+from duotrain.data.code_collisions import BucketEntry
 from duotrain.data.input_summary import InputSummary
 from duotrain.data.preparation.holdout import Holdout
 from duotrain.data.preparation.row_set import RowSet, create_row_set
@@ -65,6 +66,7 @@ class DataSummary(NamedTuple):
     held_out_count: int
     spelling_flags: dict[str, list[int]]
     key_formats: bytes
+    bucket_entries: dict[str, list[BucketEntry]]
 
 
 class SiloData:
@@ -129,6 +131,7 @@ class SiloData:
             self.holdout.held_out_count,
             training.suspects.spelling_flags,
             encode_key_formats(self._job, self._files[0][1]) or fallback_formats,
+            training.suspects.bucket_entries,
         )
 
     def read_incumbent_scores(self, silo_name: str) -> None:
