@@ -1,6 +1,6 @@
 # Distinct codes that resemble one value share a category
 
-**Status.** Fixed by a refusal, except for `NA` in a CSV file beside another bank's null.
+**Status.** Fixed by a refusal, except for `NA` in a CSV file beside another bank's null, and for pairs that the setup's sample misses.
 
 **Found by.** The independent `inputs` test. A [rerun](../rerun-of-the-finds.md) showed that only two of its nine pairs had been [fixed](codes-of-two-banks-merge.md).
 
@@ -44,4 +44,5 @@ A bank that submits a guess learns from the refusal whether another bank spells 
 - A model keeps no spellings, so `predict` gives an unseen `Ab3X` the category of `aB3x`.
 
 **Test.** `tests/unit/data/test_code_collisions.py`. Its `test_codes_that_resemble_one_value_are_distinct_or_refused` replaces one that read the cells as `predict` does,
-where released models fix the categories. It requires the refusal, and distinct categories with the remedy. `test_code_na_in_a_csv_file_differs_from_another_banks_null` is expected to fail.
+where released models fix the categories. It requires the refusal, and distinct categories with the remedy. `test_code_na_in_a_csv_file_differs_from_another_banks_null` and
+`test_single_collision_of_two_banks_is_refused_among_many_codes` are expected to fail.

@@ -152,6 +152,13 @@ def test_many_codes_with_collisions_are_refused(tmp_path):
         create_banks(tmp_path, [codes, [code.swapcase() for code in codes]]).run_reference()
 
 
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the setup compares a sample")
+def test_single_collision_of_two_banks_is_refused_among_many_codes(tmp_path):
+    codes = create_codes(900, 12)
+    with pytest.raises(ConfigError, match="letter case"):
+        create_banks(tmp_path, [[*codes, "aB3x"], [*codes, "Ab3X"]]).run_reference()
+
+
 @pytest.mark.parametrize(("first", "second"), [each[:2] for each in SHARED_COLLISIONS])
 def test_only_frequent_collisions_count_among_over_1000_categories(tmp_path, first, second):
     count_categories(tmp_path, [*NAMES, first, second, *[""] * 500])
