@@ -1,6 +1,5 @@
-"""The ONNX graph of an earlier release's model gives the result of `predict`, or marks the row."""
+"""The ONNX graph of an earlier release's model gives the index or the refusal of `predict`."""
 
-import contextlib
 import random
 import unicodedata
 
@@ -22,7 +21,7 @@ NORMALIZED_TEXTS = [
     *("Café", "東京", "서울", "दिल्ली", "กรุงเทพฯ", "Hà Nội", "2024-01-05", "2024-01-05 10:00:00.5"),
     "123e4567-e89b-12d3-a456-426614174000",
 ]
-REFUSED_TEXTS = [
+REWRITTEN_TEXTS = [
     *("1.50", ".5", "1e-05", "0E-10", "0" + "1" * 30, "\tpos", "pos\xa0", "pos\n", "Cafe\u0301"),
     *("\u212b", "\u1100\u1161", "2024-01-05T10:00:00Z", "2024-01-05 00:00:00", "10:00:00.000"),
     "123E4567-E89B-12D3-A456-426614174000",
@@ -59,18 +58,12 @@ def test_graph_normalizes_spaces_integers_booleans_and_nulls(graph_and_encoder):
     assert compute_indexes([]) == []
 
 
-@pytest.mark.parametrize("text", REFUSED_TEXTS)
-def test_graph_marks_other_forms_and_its_remedy_works(graph_and_encoder, text):
+def test_graph_of_an_earlier_release_scores_every_notation(graph_and_encoder):
     compute_indexes, encoder = graph_and_encoder
-    with pytest.raises(InvalidRowError):
-        compute_indexes(["pos", text])
-    assert compute_indexes([normalize_category(text)]) == encoder.encode_cells([text])
-
-
-@pytest.mark.xfail(strict=True, raises=InvalidRowError, reason="the graph rewrites fewer notations")
-def test_graph_of_an_earlier_release_scores_every_notation():
-    compute_indexes, encoder = create_index_function(HASHED)
-    assert compute_indexes(REFUSED_TEXTS) == encoder.encode_cells(REFUSED_TEXTS)
+    assert compute_indexes(REWRITTEN_TEXTS) == encoder.encode_cells(REWRITTEN_TEXTS)
+    for text in REWRITTEN_TEXTS:
+        expected = encoder.encode_cells([text])
+        assert compute_indexes([text]) == compute_indexes([normalize_category(text)]) == expected
 
 
 @pytest.mark.parametrize("text", ["POS", "pos.", "CAFÉ", "1,5", "True", "A.B*"])
@@ -102,12 +95,9 @@ def test_graph_refuses_a_boolean_beside_listed_boolean_words(text):
 
 def test_format_1_model_hashes_the_text_that_it_was_trained_on():
     compute_indexes, _ = create_index_function(HASHED, category_version=1)
-    texts = ["1.50", "Cafe\u0301", " 007", "2024-01-05 00:00:00"]
+    texts = ["1.50", "Cafe\u0301", " 007", "2024-01-05 00:00:00", "\tpos", "0" + "1" * 30]
     expected = [mmh3.hash(normalize_code(text), signed=False) % 4093 for text in texts]
     assert compute_indexes(texts) == expected
-    for text in ("\tpos", "0" + "1" * 30):
-        with pytest.raises(InvalidRowError):
-            compute_indexes([text])
 
 
 @pytest.mark.parametrize("version", [2, 3])
@@ -126,13 +116,9 @@ def test_time_gets_the_index_of_predict_raw_or_after_the_remedy(column, version)
     texts += ["0 days 00:01:00", "-1 days +23:59:59.5", "\ufeff10:30", "a\0 \x1a", "10:30:00,0"]
     accepted = ["0000-00-00 00:00:00", "9:30", "09:30", "9:30:00", "10:30", "24:00", "030 days"]
     assert compute_indexes(accepted) == encoder.encode_cells(accepted)
-    if version == 2 and column != HASHED:  # Such a text counts as resembling a listed time.
-        texts = [text for text in texts if "," not in text]
-    for text in texts:
-        expected = encoder.encode_cells([text])
-        assert compute_indexes([NORMALIZER_BY_VERSION[version](text)]) == expected, text
-        with contextlib.suppress(InvalidRowError):
-            assert compute_indexes([text]) == expected, text
+    expected = encoder.encode_cells(texts)
+    assert compute_indexes(texts) == expected
+    assert compute_indexes(list(map(NORMALIZER_BY_VERSION[version], texts))) == expected
 
 
 def test_misspelled_value_is_found_in_a_long_list(capfd):
@@ -145,26 +131,43 @@ def test_misspelled_value_is_found_in_a_long_list(capfd):
     assert capfd.readouterr().err == ""  # RE2 logs each match of a pattern that is too large.
 
 
-def test_random_text_never_gets_another_index(graph_and_encoder):
-    compute_indexes, encoder = graph_and_encoder
+def generate_texts(round_count):
+    """Yield fragments of values, numbers, durations and Unicode sequences, some with padding."""
     generator = random.Random(0)
+    choose = generator.choice
     typed_parts = [*"00157.+-eE T:Z\t", "00", "pos", "true", "NA", "2024-01-05", "10:00:00", "UTC"]
+    typed_parts += [*',"\ufeff\0\x1a\u2026', '""']
     composed = [each for each in map(chr, range(0x11A00)) if unicodedata.decomposition(each)]
+    composed += map(chr, range(0xAC00, 0xD7A4, 37))
     marks = [each for each in map(chr, range(0x1000)) if unicodedata.combining(each)]
-    accepted_count = 0
-    for _ in range(3000):
-        character = generator.choice(composed)
+    digits = ["", "0", "1", "007", "50", "9" * 20]
+    exponents = ["", "", "e5", "E+05", "e-12", "e+999", "E-999", "e+1000"]
+    clocks = ["", " 00:00:00", " +23:59:59.5", " 99:99:99.000000001"]
+    for _ in range(round_count):
+        character = choose(composed)
         unicode_parts = [character, *unicodedata.normalize("NFD", character)]
-        unicode_parts += [generator.choice(marks), generator.choice("\u0301\u0323\u0327")]
-        for parts in (typed_parts, unicode_parts):
-            text = "".join(generator.choices(parts, k=generator.randint(1, 4)))
-            try:
-                indexes = compute_indexes([text])
-            except InvalidRowError:
-                continue
-            assert indexes == encoder.encode_cells([text]), ascii(text)
-            accepted_count += 1
-    assert accepted_count > 3000
+        unicode_parts += [choose(marks), choose("\u0301\u0323\u0327\u0345\u1161\u11a8")]
+        texts = [
+            "".join(generator.choices(parts, k=generator.randint(1, 4)))
+            for parts in (typed_parts, unicode_parts)
+        ]
+        texts.append(
+            "".join(map(choose, (["", "+", "-"], digits, ["", ".", ","], digits, exponents)))
+        )
+        texts.append("".join(map(choose, (["", "-"], digits, [" days"], clocks))))
+        yield from texts
+        yield choose("\t\xa0\ufeff") + choose(texts) + choose("\n\0\u3000")
+        yield '\ufeff"' + choose(texts).replace('"', '""') + '"'
+
+
+@pytest.mark.parametrize("version", [1, 2, 3])
+@pytest.mark.parametrize("column", [HASHED, LISTED], ids=["hashed", "listed"])
+def test_random_text_never_gets_another_index(column, version):
+    compute_indexes, spec = create_category_graph(column, rules := RunRules(5, version))
+    encoder, texts = LegacyEncoder(spec, rules), list(generate_texts(3000))
+    for text, index in zip(texts, compute_indexes(texts), strict=True):
+        is_refused = encoder.find_misspelled_value(text) is not None
+        assert [index] == ([None] if is_refused else encoder.encode_cells([text])), ascii(text)
 
 
 @pytest.mark.parametrize("category_version", [1, 2, 3])
@@ -188,6 +191,7 @@ def test_graph_scores_no_listed_column_text_that_predict_refuses(category_versio
         try:
             indexes = compute_indexes([text])
         except InvalidRowError:
+            assert encoder.find_misspelled_value(text) is not None, ascii(text)
             refused_count += 1
             continue
         assert encoder.find_misspelled_value(text) is None, ascii(text)
@@ -238,12 +242,13 @@ def test_null_does_not_resemble_a_listed_value_of_points(value):
 def test_odd_text_marks_only_its_row(version):
     compute_indexes, spec = create_category_graph(HASHED, rules := RunRules(version, version))
     texts = ["5411.", "5411", "+005411."]  # The model may have trained on each of these.
+    texts += ["x" * 2000, "x" + " " * 2000, "\x02"]
     expected = LegacyEncoder(spec, rules).encode_cells(texts)
-    assert compute_indexes([*texts, "\tpos"]) == [*expected, None]
+    assert compute_indexes([*texts, "\t" + "x" * 1000, "\t\x02"]) == [*expected, None, None]
 
 
 @pytest.mark.parametrize(("values", "text"), [([5411, 5812], "5999."), (["Grosshandel"], "Groß")])
-def test_unlisted_text_that_may_resemble_a_listed_value_marks_only_its_row(values, text):
+def test_unlisted_text_that_resembles_no_listed_value_is_scored(values, text):
     column = f"values = {values}, embedding_dim = 1"
     compute_indexes, _ = create_category_graph(column, RunRules(5, 3))
-    assert compute_indexes([text, str(values[0]), "other"]) == [None, 0, len(values)]
+    assert compute_indexes([text, str(values[0]), "other"]) == [len(values), 0, len(values)]

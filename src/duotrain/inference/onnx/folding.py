@@ -49,8 +49,8 @@ def add_folding(
         builder, add_tokens(builder, texts), _list_foldings(case_sensitive)
     )
     texts = add_join(builder, characters)
-    has_marks = add_match(builder, texts, f".*{create_class(_list_combining_classes())}{{2}}.*")
-    texts = add_conditional_rewrite(builder, has_marks, texts, "-", _add_mark_ordering)
+    has_marks = add_match(builder, texts, f".*{create_class(list_combining_classes())}{{2}}.*")
+    texts = add_conditional_rewrite(builder, has_marks, texts, "-", add_mark_ordering)
     if decodes_escapes:
         has_escape = add_match(builder, texts, f".*(?:{_ESCAPE_PATTERN}).*")
         texts = add_conditional_rewrite(builder, has_escape, texts, "-", _add_escape_decoding)
@@ -72,11 +72,11 @@ def add_stripping(builder: GraphBuilder, raw_texts: str, is_unreadable: str) -> 
     return add_conditional_rewrite(builder, is_padded, raw_texts, "-", add_rewrite)
 
 
-def _add_mark_ordering(builder: GraphBuilder, texts: str) -> str:
+def add_mark_ordering(builder: GraphBuilder, texts: str) -> str:
     """Sort each run of combining marks by class, as NFD does. `TopK` keeps the order of ties."""
     add_node, add_constant = builder.add_node, builder.add_constant
     tokens = add_replacement(builder, add_tokens(builder, texts), TOKEN_MARK_PATTERN, "")
-    classes = add_index_lookup(builder, tokens, _list_combining_classes(), 0)
+    classes = add_index_lookup(builder, tokens, list_combining_classes(), 0)
     is_starter = add_node("Cast", add_node("Equal", classes, add_constant(0)), to=TensorProto.INT64)
     run_indexes = add_node("CumSum", is_starter, add_constant(1))
     keys = add_node("Add", add_node("Mul", run_indexes, add_constant(256)), classes)
@@ -126,7 +126,7 @@ def _list_foldings(case_sensitive: bool) -> dict[str, str]:
 
 
 @functools.cache
-def _list_combining_classes() -> dict[str, int]:
+def list_combining_classes() -> dict[str, int]:
     marks = filter(unicodedata.combining, _list_characters())
     return {
         each: unicodedata.combining(each) for each in marks if not NEWER_NFC_CHARACTER.match(each)

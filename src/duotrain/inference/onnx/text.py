@@ -2,7 +2,6 @@
 
 import itertools
 import re
-import unicodedata
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from functools import reduce
 from typing import Any
@@ -11,8 +10,6 @@ from onnx import GraphProto, TensorProto, helper
 
 from duotrain.inference.onnx.builder import ML_DOMAIN, RUNTIME_DOMAIN, GraphBuilder
 
-# For a much longer pattern, RE2 logs an error at each match and falls back to a slow algorithm.
-_MAX_PATTERN_LENGTH = 4000
 # `add_tokens` puts one of these before and after the tokens of each text.
 TOKEN_MARK_PATTERN = r"[\x02\x03]"
 
@@ -165,26 +162,6 @@ def add_format(builder: GraphBuilder, template: str, fields: Sequence[str]) -> s
     literals = [text and builder.add_constant(text) for text in template.split("{}")]
     parts = (part for pair in zip(literals, [*fields, ""], strict=True) for part in pair if part)
     return add_concatenation(builder, *parts)
-
-
-def list_unordered_marks(marks: Iterable[str]) -> list[str]:
-    """Return patterns for two combining `marks` that are out of canonical order."""
-    groups = itertools.groupby(sorted(marks, key=unicodedata.combining), unicodedata.combining)
-    classes = [list(group) for _, group in groups]
-    return [
-        create_class(classes[index]) + create_class(itertools.chain(*classes[:index]))
-        for index in range(1, len(classes))
-    ]
-
-
-def join_alternatives(alternatives: Iterable[str]) -> list[str]:
-    groups: list[str] = []
-    for alternative in alternatives:
-        if groups and len(groups[-1]) + len(alternative) < _MAX_PATTERN_LENGTH:
-            groups[-1] += f"|{alternative}"
-        else:
-            groups.append(alternative)
-    return groups
 
 
 def create_class(characters: Iterable[str]) -> str:
