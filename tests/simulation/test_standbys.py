@@ -14,6 +14,7 @@ from duotrain.training.placement.plan_history import PlanHistory
 from simulation.disk_image import DiskImage
 from simulation.faults import FaultInjector
 from simulation.mutants import FORGET_UNMASKED_PLAN
+from simulation.process import get_current_process
 from simulation.scenario import SERVER_NAMES
 from simulation.scripted import ViolationError
 from simulation.seams import EARLY_SUM_EVENT
@@ -375,7 +376,7 @@ def test_takeover_keeps_the_deferred_plans_of_the_open_step():
     admit_plan, calls = PlanHistory.admit_plan, []
 
     def record_call(plans, layout, step, debts, counts, reports=None):
-        if plans._is_durable and plans._file is not None:
+        if get_current_process().node.party_name == "helper":
             calls.append((step, list(counts), reports))
         return admit_plan(plans, layout, step, debts, counts, reports)
 

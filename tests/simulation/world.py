@@ -20,6 +20,7 @@ from duotrain.net.identities.identity import Identity
 from duotrain.protocol import messages
 from duotrain.runtime.options import NodeOptions
 from duotrain.silo.process import run_silo
+from duotrain.storage.state_file import sync_state_files
 from duotrain.worker.process import run_worker
 from simulation.checker import Checker
 from simulation.disk import Disk
@@ -182,6 +183,7 @@ class World:
             self, process, node.party_name, role, directory, self.job.training.steps
         )
         try:
+            sync_state_files(directory)
             if node.is_coordinator:
                 await run_coordinator(options, node.server_index, monitor)
             elif node.server_index is not None:

@@ -2,6 +2,7 @@
 
 import asyncio
 import dataclasses
+import functools
 import gc
 import math
 import signal
@@ -34,6 +35,7 @@ from duotrain.net.identities.identity import load_identity
 from duotrain.protocol.release_policy import check_plaintext, check_steps_option
 from duotrain.ring.allocator import tune_allocator
 from duotrain.runtime.certificate_expiry import schedule_expiry_warnings
+from duotrain.runtime.disk_space import retry_while_disk_is_full
 from duotrain.runtime.memory import check_process_memory
 from duotrain.runtime.open_files import check_file_limit, count_silo_connections
 from duotrain.runtime.options import (
@@ -45,6 +47,7 @@ from duotrain.runtime.options import (
 from duotrain.runtime.state_owner import check_state_owner, store_state_owner
 from duotrain.runtime.warm_up import compile_circuits
 from duotrain.storage.state_directory import translate_removal
+from duotrain.storage.state_file import sync_state_files
 from duotrain.system.concurrency import run_in_daemon_thread
 from duotrain.system.internal_errors import get_first_error, install_error_handlers
 from duotrain.system.resources import disable_core_dumps
@@ -383,6 +386,8 @@ def _run_node(options: NodeOptions, role: str, run: Callable[[Monitor], Awaitabl
 
     async def run_with_monitor() -> None:
         async with monitor, translate_removal(options.state_directory):
+            sync_files = functools.partial(sync_state_files, options.state_directory)
+            await retry_while_disk_is_full(monitor, sync_files, run_in_daemon_thread)
             status = monitor.get_status()
             await run_in_daemon_thread(
                 lambda: store_state_owner(options.state_directory, status, is_sole_coordinator)

@@ -14,10 +14,11 @@ import numpy as np
 
 from duotrain.commit.pending_writes import PendingWrites
 from duotrain.errors import CorruptFileError, DiskFullError, HaltError
-from duotrain.protocol.messages import FinalPlan
+from duotrain.protocol.messages import Attempt, FinalPlan
 from duotrain.ring.types import WORD_BYTES
 from duotrain.storage.state_file import StateFile
 from duotrain.system.concurrency import create_thread_pool
+from duotrain.training.placement.plan_history import PlanHistory
 from duotrain.training.placement.run_layout import RunLayout
 
 FINAL_PLAN_FILE_NAME = "final-plan.v1"
@@ -57,6 +58,15 @@ class FinalPlanStore:
         """The plan is final from this call on. The result is False if the disk is full."""
         self.plan = self.stored_plan = plan
         return self._writes.submit(self._pool, functools.partial(self._write_plan, plan))
+
+    async def store_deferred_plan(self, plans: PlanHistory, attempt: Attempt) -> None:
+        """Write the admitted plan of `attempt`, if it is new. One thread orders all sessions."""
+        if plans.needs_write(attempt.step, attempt.debts, attempt.row_counts):
+            await self._writes.submit(self._pool, plans.store_entries)
+
+    async def wait_for_writes(self) -> None:
+        """A session must not read deferred plans that the previous one is still making durable."""
+        await self._writes.submit(self._pool, lambda: None)
 
     def _write_plan(self, plan: FinalPlan) -> bool:
         words = [plan.step, *(plan.debts or [0] * self._silo_count), *plan.row_counts]

@@ -1,6 +1,7 @@
 """The helper's side of a session: it checks proposals and runs them when told to begin."""
 
 import asyncio
+import copy
 import dataclasses
 import secrets
 from typing import Any
@@ -245,7 +246,7 @@ class Helper:
             refuse_attempt(execution.attempt, "its kind or the job has no plan to finalize")
         execution.finalize_plan().add_done_callback(self._check_task)
 
-    def _admit_plan(self, attempt: messages.Attempt, is_plan_final: bool) -> bool:
+    async def _admit_plan(self, attempt: messages.Attempt, is_plan_final: bool) -> bool:
         """An orchestrator that has lost the step's final plan gets it before the refusal.
 
         A final plan has no alternative, so a connected silo that may have lost its plans does not
@@ -261,7 +262,14 @@ class Helper:
         reports = self._list_plan_reports(step) if self._may_lack_plans(step) else None
         if reports and is_plan_final:
             reports = [report._replace(is_complete=True) for report in reports]
-        return admit_attempt(self._plans, layout, attempt, context.ledger.head, reports)
+        # A proposal that closes during the write gets no Accept, so its plan must not count. Only
+        # the last open proposal can be here: `_find_parent` refuses its successor.
+        plans = copy.copy(self._plans)
+        if not admit_attempt(plans, layout, attempt, context.ledger.head, reports):
+            return False
+        await context.final_plan.store_deferred_plan(plans, attempt)
+        self._plans = plans
+        return True
 
     def _check_decision(self, attempt_id: bytes) -> None:
         """The ledger would wait forever for the record of any other attempt."""
@@ -293,7 +301,7 @@ class Helper:
         await context.changes.wait_until(lambda: self._is_ready(attempt, proposal.parent))
         await self._check_kind(attempt, proposal.parent)
         silos.rules.check_plan(attempt, silos.validation_counts)
-        if not self._admit_plan(attempt, proposal.is_plan_final):
+        if not await self._admit_plan(attempt, proposal.is_plan_final):
             context.peer.send(create_plan_refusal(attempt.id))
             return
         nonce = secrets.token_bytes(NONCE_BYTES)

@@ -356,10 +356,14 @@ class Orchestrator:
         while True:
             match message := await self._inbox.get():
                 case messages.Accept(proposal_id):
+                    is_admitted = self._stragglers.admit_accepted_plan(proposal_id)
                     for attempt in self._pipeline.find_attempts(proposal_id):
                         if attempt.acceptance.done():
                             raise ProtocolViolation("the helper accepted an attempt twice")
-                        attempt.acceptance.set_result(message)
+                        if is_admitted:
+                            attempt.acceptance.set_result(message)
+                        else:
+                            attempt.fail(create_plan_refusal(proposal_id))
                 case messages.WorkerWeights(weights):
                     if not self._context.silos.rules.are_valid_weights(weights):
                         raise ProtocolViolation("the helper's worker weights are not valid")

@@ -139,6 +139,8 @@ class PeerSession:
             await run_in_daemon_thread(
                 lambda: store_synchronized_rewind_count(directory, rewind_count)
             )
+        if node.options.job.training.straggler_policy == "defer":
+            await node.final_plan.wait_for_writes()
         self._admission.handle_failure_reports()
         options, model = self._load_setup_version()
         node.shutdown.record_synchronization()

@@ -121,9 +121,7 @@ class Silo:
         )
         self._data = open_silo_data(settings)
         follower = SiloFollower(model, heads, options)
-        self._plans = PlanHistory(
-            options.state_directory, is_durable=False, get_setup_hash=lambda: heads.setup_hash
-        )
+        self._plans = PlanHistory(options.state_directory, lambda: heads.setup_hash)
         self._sync_pool = create_thread_pool(1, "heads")
         self._file_pool = create_thread_pool(1, "files")
         checks = CheckOpener(model, monitor, self._broadcast, heads.get_run_id)

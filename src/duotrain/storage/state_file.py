@@ -19,6 +19,7 @@ from duotrain.storage.state_directory import translate_os_errors
 
 Value = TypeVar("Value")
 _CHECKSUM_BYTES = blake3.digest_size
+_NAME_PATTERNS = "*.v1", "*.v1.[0-9]*", "module-fingerprint", "validation*.jsonl"
 
 
 def add_checksum(content: bytes) -> bytes:
@@ -32,6 +33,18 @@ def remove_checksum(checked_content: bytes) -> memoryview:
     return content if blake3(content).digest() == checksum else data[:0]
 
 
+def sync_state_files(state_directory: Path) -> None:
+    """Call before a node reads its files: a killed writer may have left one only in memory.
+
+    The names exclude the lock file, because closing it would release the lock.
+    """
+    paths = [path for pattern in _NAME_PATTERNS for path in sorted(state_directory.glob(pattern))]
+    for path in [*filter(Path.is_file, paths), state_directory] if paths else ():
+        # A read of such a file fails too, and its owner decides whether to continue.
+        with translate_os_errors(path), contextlib.suppress(PermissionError, FileNotFoundError):
+            sync_path(path)
+
+
 class StateFile(Generic[Value]):
     """A `bytes` value is the content itself, and is never empty. Any other is MessagePack."""
 
@@ -42,11 +55,9 @@ class StateFile(Generic[Value]):
         self._has_durable_entry = False
 
     def read_value(self) -> Value | None:
-        """Return the value, after an fsync: a killed writer may have left it only in memory."""
+        """Return the value, which `sync_state_files` has made durable. This calls no fsync."""
         with translate_os_errors(self.path):
             try:
-                sync_path(self.path)
-                sync_path(self.path.parent)
                 content = remove_checksum(self.path.read_bytes())
             except (FileNotFoundError, NotADirectoryError):
                 return None

@@ -30,6 +30,7 @@ def test_step_with_two_earlier_deferred_plans_waits_for_the_late_bank(tmp_path, 
             plans = PlanHistory(run.get_state_directory(party_name))
             for late_silos in ({0}, {0, 1}):
                 assert plans.admit_plan(layout, 2, [], plans.choose_plan(layout, 2, [], late_silos))
+            plans.store_entries()
         run.advance_to(0)
         with run.take_offline("bank-004"):
             run.control.set_step_limit(None)
@@ -60,6 +61,7 @@ def replace_plans(run, party_name, debts, late_silos):
     layout, plans = RunLayout(run.job, ROW_COUNTS), PlanHistory(directory)
     counts = plans.choose_plan(layout, 3, debts, late_silos)
     assert plans.admit_plan(layout, 3, debts, counts)
+    plans.store_entries()
     assert {index for index, count in enumerate(counts) if not count} == late_silos
 
 

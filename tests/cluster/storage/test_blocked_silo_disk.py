@@ -5,6 +5,7 @@ import sys
 
 import pytest
 
+from duotrain.training.placement.plan_history import MIN_TOP_UP_SILO_COUNT, PlanHistory
 from support.cluster_harness import create_workspace, wait_until
 
 pytestmark = pytest.mark.cluster
@@ -147,30 +148,38 @@ def test_no_event_loop_calls_fsync_at_the_start_or_the_end_of_a_run(tmp_path, si
     assert stacks == {"thread"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="StateFile.read_value calls fsync")
-def test_no_event_loop_calls_fsync_at_a_restart_or_a_takeover(tmp_path):
+@pytest.mark.parametrize("straggler_policy", ["wait", "defer"])
+def test_no_event_loop_calls_fsync_at_a_restart_or_a_takeover(tmp_path, straggler_policy):
     log_path = tmp_path / "fsyncs.log"
     prefix = [sys.executable, "-c", LOOP_FSYNC_SCRIPT, str(log_path)]
-    workspace = create_workspace(tmp_path, (8000, 8000), {"training": {"steps": 10**6}})
+    job = {
+        "data": {"validation_fraction": 0.1},
+        "training": {"steps": 10**6, "straggler_policy": straggler_policy},
+        "validation": {"interval": 15},
+    }
+    workspace = create_workspace(tmp_path, (8000, 8000, 8000), job)
     with workspace.start_cluster(
         command_prefix=prefix, has_standbys=True, worker_count=1
     ) as cluster:
         cluster.wait_until_step(20)
-        for name in "bank-000", "helper":
+        for name in "bank-000", "helper", "orchestrator":
             with cluster.take_offline(name):
                 step = cluster.get_status().committed_step
             cluster.wait_until_step(step + 20)
     assert set(log_path.read_text().splitlines()) == {"thread"}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="admit_plan writes the helper's file")
-def test_no_event_loop_calls_fsync_for_a_deferred_plan(tmp_path):
+@pytest.mark.parametrize("silo_count", [2, MIN_TOP_UP_SILO_COUNT])
+def test_no_event_loop_calls_fsync_for_a_deferred_plan(tmp_path, silo_count):
+    """In a job that allows top-ups, the orchestrator stores the plans too."""
     log_path = tmp_path / "fsyncs.log"
     prefix = [sys.executable, "-c", LOOP_FSYNC_SCRIPT, str(log_path)]
-    workspace = create_workspace(tmp_path, (8000, 8000), {"training": TRAINING})
+    workspace = create_workspace(tmp_path, (8000,) * silo_count, {"training": TRAINING})
     with workspace.start_cluster(command_prefix=prefix, worker_count=1) as cluster:
         cluster.wait_until_step(20)
         with cluster.take_offline("bank-001"):
             cluster.wait_until_step(cluster.get_status().committed_step + 10)
             stacks = set(log_path.read_text().splitlines())
     assert stacks == {"thread"}
+    for name in ["helper"] + ["orchestrator"] * (silo_count >= MIN_TOP_UP_SILO_COUNT):
+        assert PlanHistory(workspace.run_directory / name).get_report()

@@ -69,6 +69,7 @@ def test_running_write_counts_as_pending_so_that_a_blocked_disk_causes_a_takeove
 def fill_deferred_plans(plans):
     for late_silos in {0}, {0, 1}:
         assert plans.admit_plan(LAYOUT, 7, [], plans.choose_plan(LAYOUT, 7, [], late_silos))
+    plans.store_entries()
 
 
 @pytest.mark.parametrize(("stored_hash", "is_admitted"), [(b"own", False), (b"other", True)])

@@ -9,7 +9,7 @@ import pytest
 from blake3 import blake3
 
 from duotrain.errors import CorruptFileError, DiskFullError, StorageError
-from duotrain.storage.state_file import StateFile, add_checksum
+from duotrain.storage.state_file import StateFile, add_checksum, sync_state_files
 from support.fsync_recorder import FsyncRecorder
 
 each_writer = pytest.mark.parametrize("write", [StateFile.replace_value, StateFile.overwrite_value])
@@ -42,11 +42,15 @@ def test_write_is_durable_also_after_a_removal(file, write, monkeypatch):
     assert file.read_value() is None
 
 
-def test_value_is_durable_once_read(file, monkeypatch):
-    recorder = FsyncRecorder(monkeypatch, file.path.parent)
+@pytest.mark.parametrize(
+    "name", ["term.v1", "cleared-check.v1.7", "module-fingerprint", "validation.jsonl"]
+)
+def test_value_of_a_killed_writer_is_durable_before_it_is_read(tmp_path, monkeypatch, name):
+    recorder, file = FsyncRecorder(monkeypatch, tmp_path), StateFile(tmp_path / name, list[int])
     file.path.write_bytes(add_checksum(msgspec.msgpack.encode([7])))
-    assert file.read_value() == [7]
+    sync_state_files(tmp_path)
     assert recorder.is_durable(file.path)
+    assert file.read_value() == [7]
 
 
 @pytest.mark.parametrize("content", [b"", bytes(32) + b"\x90", add_checksum(b"\xa1x")])

@@ -24,10 +24,16 @@ def admit_plan(history, *late_silos, step=1, reports=None):
     return history.admit_plan(LAYOUT, step, [], create_plan(*late_silos, step=step), reports)
 
 
+def store_plan(history, *late_silos, step=1):
+    assert admit_plan(history, *late_silos, step=step)
+    if history.needs_write(step, [], create_plan(*late_silos, step=step)):
+        history.store_entries()
+
+
 def test_third_deferred_plan_is_refused_also_after_a_restart(tmp_path):
     history = PlanHistory(tmp_path)
-    assert admit_plan(history, 0)
-    assert admit_plan(history, 0, 1)
+    store_plan(history, 0)
+    store_plan(history, 0, 1)
     for each in (history, PlanHistory(tmp_path)):
         assert not admit_plan(each, 5)
         assert admit_plan(each, 0)
@@ -103,12 +109,12 @@ def test_exhausted_step_reuses_a_plan_or_waits(late_silos, expected):
 
 def test_only_deferred_plans_of_uncommitted_steps_are_stored(tmp_path):
     history, path = PlanHistory(tmp_path), tmp_path / PLANS_FILE_NAME
-    assert admit_plan(history)
+    store_plan(history)
     assert not path.exists()
     sizes = []
     for step in range(1, 40):
         history.discard_steps(step - 1)
-        admit_plan(history, 0, step=step)
+        store_plan(history, 0, step=step)
         sizes.append(path.stat().st_size)
     assert max(sizes) < 1.5 * sizes[0]
 
@@ -127,7 +133,7 @@ def test_loss_of_every_copy_of_the_plans_admits_only_two_more():
 
 
 def test_silo_with_a_full_disk_takes_part_and_reports_no_outdated_plans(tmp_path, monkeypatch):
-    history = PlanHistory(tmp_path, is_durable=False)
+    history = PlanHistory(tmp_path)
     assert admit_plan(history, 0)
     history.write_file()
     assert admit_plan(history, 0, 1)
@@ -142,7 +148,7 @@ def test_silo_with_a_full_disk_takes_part_and_reports_no_outdated_plans(tmp_path
 
 
 def test_plan_needs_a_write_until_one_that_includes_it_has_completed(tmp_path, monkeypatch):
-    history = PlanHistory(tmp_path, is_durable=False)
+    history = PlanHistory(tmp_path)
 
     def needs_write(step):
         return history.needs_write(step, [], create_plan(0, step=step))
@@ -171,10 +177,12 @@ def test_plan_of_a_run_with_another_bank_count_is_ignored(tmp_path):
     other_layout = RunLayout(LAYOUT.job, LAYOUT.table_sizes[:-1])
     counts = PlanHistory().choose_plan(other_layout, 1, [], {0})
     assert counts[0] == 0
-    assert PlanHistory(tmp_path).admit_plan(other_layout, 1, [], counts)
+    history = PlanHistory(tmp_path)
+    assert history.admit_plan(other_layout, 1, [], counts)
+    history.store_entries()
     assert admit_plan(PlanHistory(tmp_path), 5)
 
 
 def test_plan_that_another_run_stored_is_compared_with_the_reported_plans(tmp_path):
-    assert admit_plan(PlanHistory(tmp_path), 5)
+    store_plan(PlanHistory(tmp_path), 5)
     assert not admit_plan(PlanHistory(tmp_path), 5, reports=create_reports([(0,), (0, 1)]))

@@ -24,7 +24,6 @@ from duotrain.coordinator.silos.failure_detector import TICK_SECONDS
 from duotrain.coordinator.silos.record_stream import SiloLink
 from duotrain.coordinator.step_timing import StepTimingLog
 from duotrain.protocol import messages
-from duotrain.protocol.attempts import admit_attempt
 from duotrain.protocol.failures import ProtocolViolation
 from duotrain.ring.prg import SEED_BYTES
 from duotrain.system.concurrency import discard_futures
@@ -106,13 +105,12 @@ class Pipeline:
             proposal = msgspec.structs.replace(proposal, has_every_consent=True)
         step_key = context.silos.layout, proposal.step, proposal.debts
         is_final = context.final_plan.find_counts(*step_key) == proposal.row_counts
+        planners.stragglers.record_proposal(proposal)
         context.peer.send(messages.Propose(proposal, is_final))
         acceptance = await attempt.acceptance
         if proposal.has_direct_reveals and (size := len(acceptance.reveal_seed)) != SEED_BYTES:
             raise ProtocolViolation(f"the helper's reveal_seed has {size} bytes, not {SEED_BYTES}")
-        admit_attempt(
-            planners.stragglers.plans, context.silos.layout, proposal, context.ledger.head
-        )
+        await context.final_plan.store_deferred_plan(planners.stragglers.plans, proposal)
         accepted = context.silos.rules.bind_proposal(proposal, acceptance.nonce)
         announcement = messages.Announce(accepted, acceptance.nonce, acceptance.approval)
         attempt.execution = CoordinatorAttempt(context, accepted)

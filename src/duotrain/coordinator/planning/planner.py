@@ -21,6 +21,7 @@ from duotrain.coordinator.silos.failure_detector import (
 )
 from duotrain.coordinator.silos.record_stream import SiloLink
 from duotrain.protocol import messages
+from duotrain.protocol.attempts import admit_attempt
 from duotrain.protocol.streaming import MAX_OPEN_ATTEMPT_COUNT
 from duotrain.training.placement.plan_history import PlanHistory
 from duotrain.training.schedule import ChainHead, Kind
@@ -58,6 +59,7 @@ VALIDATION_TIMEOUT_FRACTION = 0.25
 SLOWNESS_WINDOW_STEPS = 5
 MIN_SLOWNESS = 2.0
 MAX_TIMED_ATTEMPT_COUNT = 8
+MAX_UNANSWERED_PROPOSAL_COUNT = 8
 
 
 class Plan(NamedTuple):
@@ -93,6 +95,7 @@ class StragglerPolicy:
         self._late_seconds: dict[str, float] = {}
         self._running_links: list[SiloLink] = []
         self.plans = PlanHistory(top_up_directory, get_setup_hash=self._get_setup_hash)
+        self._proposals: deque[messages.Attempt] = deque(maxlen=MAX_UNANSWERED_PROPOSAL_COUNT)
         self._has_lost_silo = False
         self._confirmation_seconds = -math.inf
         self.is_confirming = False
@@ -167,6 +170,18 @@ class StragglerPolicy:
             # A replaced replica still serves the open attempts, which must not reinstate it.
             if median_seconds > 0 and len(replicas) > 1 and link is self._choose_replica(replicas):
                 self._done_ratios[link].append((done_time - start_time) / median_seconds)
+
+    def record_proposal(self, proposal: messages.Attempt) -> None:
+        self._proposals.append(proposal)
+
+    def admit_accepted_plan(self, proposal_id: bytes) -> bool:
+        """Count the plan as the helper does, also if its attempt has been dropped meanwhile.
+
+        Return False if its attempt must not run. The open attempt's proposal is always the newest.
+        """
+        layout, head = self._silos.layout, self._context.ledger.head
+        proposals = (proposal for proposal in self._proposals if proposal.id == proposal_id)
+        return any(admit_attempt(self.plans, layout, proposal, head) for proposal in proposals)
 
     def record_refusal(self, position: ChainHead) -> None:
         """The helper or a silo knows of plans for the next step that this server does not."""

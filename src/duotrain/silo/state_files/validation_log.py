@@ -137,12 +137,10 @@ class ValidationLog:
 
 
 def _read_entries(path: Path) -> tuple[list[_Entry], bool]:
-    """Return the intact entries, which are made durable, and whether the file holds no others."""
+    """Return the intact entries, and whether the file holds no others."""
     entries, lines = [], []
     with translate_os_errors(path), contextlib.suppress(FileNotFoundError):
         lines = path.read_bytes().splitlines(keepends=True)
-        with contextlib.suppress(OSError):
-            sync_path(path)
     for line in filter(_has_valid_checksum, lines):
         with contextlib.suppress(msgspec.DecodeError, ValueError):
             entry = msgspec.json.decode(line, type=_Entry)

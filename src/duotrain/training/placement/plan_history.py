@@ -79,20 +79,15 @@ def create_silo_report(
 
 
 class PlanHistory:
-    """With a state_directory, a plan is in a file there before `admit_plan` returns.
+    """`admit_plan` writes nothing. If `needs_write`, the caller then writes the file in a thread.
 
-    Without is_durable, the caller runs `write_file` afterwards. A silo does so in a thread, because
-    it must keep answering pings.
+    No method changes a list in place, so a shallow copy is independent.
     """
 
     def __init__(
-        self,
-        state_directory: Path | None = None,
-        is_durable: bool = True,
-        get_setup_hash: Callable[[], bytes] = bytes,
+        self, state_directory: Path | None = None, get_setup_hash: Callable[[], bytes] = bytes
     ) -> None:
         self._get_setup_hash = get_setup_hash
-        self._is_durable = is_durable
         self._file: StateFile[list[_Entry]] | None = None
         self._entries: list[_Entry] = []
         self._written_entries: list[_Entry] = []
@@ -147,17 +142,17 @@ class PlanHistory:
         if not is_complete or not self.is_admissible(layout, step, debts, counts, reported):
             return False
         entries = [*self._entries, _Entry(step, list(debts), counts, self._get_setup_hash())]
-        if self._is_durable:
-            self._write_entries(entries)
         self._entries, self._is_corrupt = entries, False
         return True
 
     def needs_write(self, step: int, debts: Sequence[int], counts: Sequence[int]) -> bool:
-        """Return whether the plan is deferred, and no completed `write_file` has included it.
+        """Return whether the plan is deferred, and no completed write of the file has included it.
 
         Entries are compared by identity: a running write may omit a plan that was discarded and
         then admitted again.
         """
+        if self._file is None:
+            return False
         plan, written_ids = (step, [*debts], [*counts]), set(map(id, self._written_entries))
         entries = (entry for entry in self._list_own_entries() if id(entry) not in written_ids)
         return any((entry.step, entry.debts, entry.counts) == plan for entry in entries)
@@ -170,6 +165,12 @@ class PlanHistory:
         if self._file is not None and not self._file.path.exists():
             with contextlib.suppress(DiskFullError):
                 self._write_entries(self._entries)
+
+    def store_entries(self) -> None:
+        """Unlike `write_file`, raise DiskFullError and keep the previous file."""
+        entries = self._entries
+        self._write_entries(entries)
+        self._written_entries = entries
 
     def write_file(self) -> None:
         """On a full disk, empty the file. A restart then finds it corrupt, and reports None."""
