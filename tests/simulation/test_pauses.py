@@ -5,6 +5,7 @@ from random import Random
 import numpy as np
 import pytest
 
+from duotrain.training.placement.plan_history import MIN_TOP_UP_SILO_COUNT
 from simulation.pauses import NAMES, VALIDATION_SECONDS, Outage, Pause, World
 
 # Step seconds, round-trip seconds, and the limit on the commit gap.
@@ -297,9 +298,32 @@ def test_end_of_the_orchestrators_partition_makes_no_bank_late(remedy, network):
     assert simulate_isolated_orchestrator(remedy, network).abort_reasons == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the first probes expire too soon")
 def test_start_of_the_orchestrators_partition_defers_no_bank():
     assert simulate_isolated_orchestrator("defer", REGIONAL).abort_reasons == []
+
+
+def list_aborts_of_partitions(network, silo_count):
+    """The orchestrator is cut off for 1 s, at 20 times within a step."""
+    abort_reasons = []
+    for index in range(20):
+        start_time = (4 + index / 20) * network[0]
+        world = World("defer", *network[:2], 12, [], index, silo_count)
+        world.policy.allows_top_ups = silo_count >= MIN_TOP_UP_SILO_COUNT
+        for (link,) in world._links:
+            link.pauses = [Pause(link.name, start_time, 1.0)]
+        world.silent_server = Pause("worker", start_time + 0.5, 0.5)
+        abort_reasons += world.run().abort_reasons
+    return abort_reasons
+
+
+@each_network
+def test_orchestrators_partition_at_any_time_in_a_step_defers_no_bank(network):
+    assert list_aborts_of_partitions(network, 6) == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the last banks get a Ping")
+def test_orchestrators_partition_defers_none_of_the_last_of_many_banks():
+    assert list_aborts_of_partitions(REGIONAL, 72) == []
 
 
 def simulate_pauses_during_outage(remedy, pauses, outage_start_time):

@@ -311,7 +311,8 @@ class StragglerPolicy:
                 may_retry = elapsed_seconds >= (2**retry_count - 1) * step_seconds
                 if is_tail:  # One top-up then covers every pause of the step.
                     may_retry &= len(late_links) == len(unfinished_links)
-                if late_links and may_retry and self._has_remedy(kind, position):
+                may_retry = may_retry and bool(late_links) and self._has_remedy(kind, position)
+                if may_retry and (is_tail or self._confirm_lateness(kind, position, late_links)):
                     self._retry_counts.update(late_names)
                     self._late_abort_counts.update(map(_get_replica_key, late_links))
                     if not is_tail:  # One cause often stops further replicas.
@@ -320,6 +321,18 @@ class StragglerPolicy:
                 await asyncio.sleep(max(TICK_SECONDS, step_seconds / 50))
         finally:
             self._late_seconds = {}
+
+    def _confirm_lateness(self, kind: Kind, position: ChainHead, links: list[SiloLink]) -> bool:
+        """A deferral needs an answer to a later Ping, which an isolated orchestrator lacks.
+
+        A step's tail omits this, because it would add a round trip to nearly every top-up.
+        """
+        can_defer = kind == "step" and self._silos.layout.job.training.straggler_policy == "defer"
+        if not can_defer or any(map(self._detector.has_later_answer, links)):
+            return True
+        retry = cast("Plan", self._choose_plan(kind, position))
+        self._detector.probe_links(retry.links[:MAX_EARLY_PROBE_LINK_COUNT])
+        return False
 
     def _get_max_tail_count(self, kind: Kind, plan: Plan) -> int:
         has_many_links = len(plan.links) > MAX_EARLY_PROBE_LINK_COUNT

@@ -84,6 +84,8 @@ class LatenessDetector:
         self._stall_clocks: dict[SiloLink, float] = {}
         self._spare_clocks: dict[int, float] = {}
         """By silo index, the start of the newest probe that a replica without stalls has ended."""
+        self._answered_clock = -math.inf
+        """The start of the newest probe that has ended."""
         self._start_end_seconds = math.inf
         self._starting_links: set[SiloLink] = set()
         self._ready_silo_indexes: set[int] = set()
@@ -192,6 +194,7 @@ class LatenessDetector:
         stall_age_seconds = self.clock_seconds - self._stall_clocks.get(link, -math.inf)
         if stall_age_seconds > STALL_HISTORY_SECONDS and link not in self._starting_links:
             self._spare_clocks[link.silo_index] = probe.start_time
+        self._answered_clock = max(self._answered_clock, probe.start_time)
         del self._probes[link]
         return seconds if was_late else None
 
@@ -248,6 +251,10 @@ class LatenessDetector:
         """Return whether a probe that began by clock_seconds has neither ended nor timed out."""
         probe = self._probes.get(link)
         return probe is not None and probe.start_time <= clock_seconds and not self.is_late(link)
+
+    def has_later_answer(self, link: SiloLink) -> bool:
+        """Return whether another replica has ended a probe that began after that of `link`."""
+        return self._answered_clock > self._probes[link].start_time
 
     def is_joining(self, link: SiloLink) -> bool:
         return link in self._probes and self._probes[link].is_joining
