@@ -59,8 +59,12 @@ An emptied coordinator copies the whole chain, while the other one trains.
 **The silo was not flat in run 1.** It gained about 370 bytes per step, because the checker's tap kept every term seed. With the tap bounded, the silo stayed at
 117 MiB from step 10,000 to 40,000 of run 2, and within 1 MiB in runs 3 and 4. So no run shows a flat silo at step 100,000.
 
-**`memory_growth` failed for five short-lived workers, and that stands.** A worker or silo gains about 18 MiB at one validation, and keeps it. The check's limit is 16 MiB.
-Run 1 has 46 such rises of workers, all at a validation, none twice in one process, and no worker above 98 MiB. Presumably it is the process's first task of the metrics. In run 3, the rise was up to 45 MiB, and no worker exceeded 143 MiB.
+**`memory_growth` failed for five short-lived workers, but no worker leaks.** A worker or silo gains about 18 MiB at one validation, and keeps it. The check's limit is 16 MiB.
+Run 1 has 46 such rises of workers, all at a validation, none twice in one process, and no worker above 98 MiB. In run 3, the rise was up to 45 MiB, and no worker exceeded 143 MiB.
+
+The cause is the process's first task that reduces sub-bins, whose freed arrays [the allocator keeps](allocator.md) for reuse. In a run of this model with six validations, the two workers of that task
+rose to 92 and 87 MiB in the first, by 7 and 11 MiB during the computation. The first had also received 8 MiB of material. Both then kept exactly that size, with 14 and 15 MiB allocated after each validation.
+A worker gets that task late if it takes over from a lost one, and the check then reads one bounded rise as growth. So this is no open bug. Run 3's larger rise was not traced.
 
 ## Gaps
 

@@ -71,6 +71,13 @@ The 40 slow links lost 0.1% of their packets for nine minutes. Four of those ban
 | `recovery_time` | 15, of up to 5.8 s against 2 | Seven of the first eight during the loss. The others were not listed |
 | `healthy_deferrals` | 5 | One bank after the loss of the helper's standby machine, and four in the step after the orchestrator's returned. **Not traced** |
 
+The limits of the first two checks assume the run's usual step, while the timeouts follow the recent steps. In the policy's simulation with steps of 2 s, a paused bank was named after 2.6 to 3.9 s,
+and a failover's gap was 3.4 to 4.8 s. With steps of 3 s, those were 4.3 to 6.7 s and 5.2 to 7.3 s. So the violations fit the documented timeouts, and the [known cost of a pause](bugs/failover-exceeds-its-limits.md) of 2 to 4 steps.
+So do the two `failover` gaps of 1,000 banks, at about two steps.
+
+A restart needs a whole step without material in advance, so no run with steps of 2 s can meet `recovery_time`. That is the known issue of loaded machines, whose test misses the target with steps of 0.61 s. This run's median was 0.85 s.
+The deferrals were [not reproduced](bugs/isolated-orchestrator-defers-a-bank.md), and are a known issue too.
+
 23 gaps exceeded 4.3 s. In 17, the step had used both deferred plans. Four of the others were during the loss of 1%, and two were takeovers.
 Without loss or any fault, four gaps were 2.0 to 3.4 s. In each, a host withheld 1.3 to 1.9 s from every core of one machine.
 

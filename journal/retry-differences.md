@@ -50,6 +50,25 @@ Over all sets of up to 11 late banks among 14, in step 1, the legal sets fell fr
 and the largest bank's rows from 3,567 to 2,675. A replay accepts the old function's plans too; a
 1,000-step schedule of it with 400 deferred steps replays.
 
+## More than two deferred plans
+
+A step that has used both plans waits for a further absent bank, which gave most long gaps of the [long runs](long-runs.md). So the limit was raised as a trial, with the difference bound unchanged.
+A server with a bank can form any linear combination of a step's sums, and that bound covers only pairs. A rank test found the steps in which a combination, less one bank's rows, has rows of exactly one other bank.
+
+Each case drew 300 sequences of absences in step 1, with 250,000 rows and a batch of 4,096. The cells count the isolating sequences among those that used every plan.
+
+| Deferred plans | 2 | 3 | 4 | 6 |
+|---|---|---|---|---|
+| 14 banks | 0 of 281 | 0 of 238 | 0 of 208 | 0 of 140 |
+| 140 banks | 0 of 297 | 0 of 274 | 0 of 244 | 0 of 191 |
+| 1,000 banks | 0 of 299 | 0 of 220 | **1 of 144** | **1 of 57** |
+
+With four plans, the absences {353}, {102, 353}, {102, 801} and {801, 991} show rows of bank 11 to bank 991, although every pair meets the bound. So the pairwise bound does not allow an unlimited count.
+Plans from the subsets of three banks isolated nobody, in 4,352 sequences of two and 3,676 of three. That search proves nothing for three plans, which would disclose a further sum, so the limit stays.
+
+No limit removes the wait. A plan that omits a newly absent bank differs from every earlier plan that had it. So under a limit of `k`, a step waits if a bank of each plan stops in turn, `k + 1` times.
+Only a plan that is already known is free, and the orchestrator reuses one whenever its banks are present.
+
 ## What remains
 
 The late bank is still about half of the rows in a difference. That follows from replacing one

@@ -17,12 +17,15 @@ The orchestrator then believes that one more deferred plan is allowed. It propos
 The second still aborted three times for late banks, as before the fix. An update of the machine's files before that restart may have restored the old bytecode, or the starved orchestrator saw the pauses as longer than 3 s.
 The machine was gone before that could be checked. The 60-bank run, which lacked the fix, had one such gap of 14.8 s.
 
+**The cause's fix.** The orchestrator now counts the plan of every `Accept`, also after its abort. In the simulation, three banks stop in turn while the `Accept`s are held.
+That gave 11 refusals in 3 s before, and now gives one: the third plan is proposed before the first `Accept` arrives. The orchestrator refuses that plan itself if the helper accepts it.
+After a takeover the helper can still know more plans, so the wait of 3 s stays. Whether this removes the 15.7 s at 1,000 banks was not measured.
+
 | Other option | Why not |
 |---|---|
 | The orchestrator stores a plan before it proposes it | A refused plan would use up the step's count, and could rule out the final plan that the helper names |
-| The orchestrator also stores the plan of an `Accept` that arrives after the abort | It would prevent these refusals, but not those after a takeover. It was not built |
 | The refusal carries the helper's plans | It needs a new message, and does not cover a refusal for incomplete reports after a restart |
 | The 3 s apply to every bank | A session's first step can be refused until the banks have reported, and would then wait 3 s for one paused bank |
 | No further deferral in that step | A refusal for incomplete reports ends once the banks have connected, and a bank may replay for a minute |
 
-**Test.** `test_step_whose_deferred_plans_are_refused_commits_although_the_pauses_continue`.
+**Test.** `test_step_whose_deferred_plans_are_refused_commits_although_the_pauses_continue`, and `tests/simulation/test_plan_admission.py`.

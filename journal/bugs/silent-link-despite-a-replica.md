@@ -27,6 +27,20 @@ A sixth took 2.74 s, 7 s after the spare had stalled.
 **Cost.** A stall of 1.4 to 2.5 s now costs a retry, and so does each further bank whose stall begins over 0.4 s later. No simulated gap got longer:
 two banks that are cut 0.9 s apart take two retries and 2.5 to 2.7 s, against one retry and 3.6 to 3.9 s.
 
+**Failed attempt under `defer`.** The wait was 0.4 s once another bank had answered, for a bank without a stall in the last 10 s. These are gaps in the same simulation, with 14 banks, steps of 0.3 s and cuts of 10 s:
+
+| Banks that are cut | As it is | Always 0.4 s | 0.4 s only for a step's first deferred plan |
+|---|---|---|---|
+| One | 2.8 to 3.1 | 1.7 to 2.0 | 1.7 to 2.0 |
+| Two, 0.9 s apart | 3.8 to 4.0, one retry | 2.6 to 2.9, two retries | 3.7 to 4.0, two retries |
+| Three, 0.9 s apart | 4.9, one retry | 11.9 to 12.0, two retries | 4.7 to 5.0, two retries |
+
+The middle column spends both deferred plans, and then waits for the third bank until its cut ends. The last column was built, and passes the expected failure. It was dropped, because it fails two fault tests that are right:
+a partition of 2 s then defers a bank, and two banks of one partition use both plans. It also deferred a healthy bank if the orchestrator learned of a silent worker after 1.6 s, where now 2.4 s are tolerated.
+A needless retry on a replica changes nothing, but a needless deferral changes the batches.
+
+No timeout passes both `test_short_partition_causes_no_abort` and the expected failure. A cut of 2 s and one of 10 s are equal for 2 s. So a policy that tolerates the first starts its retry for the second after 2 s, and commits later still.
+
 **Test.** `tests/simulation/test_failover.py::test_failover_from_a_silent_link_takes_under_2_seconds`. `tests/simulation/test_pauses.py::test_deferral_after_a_silent_link_takes_under_2_seconds` is expected to fail.
 
 An earlier attempt was reverted because `tests/simulation/test_pauses.py` required that a partition of 2 s causes no abort despite a replica. A link cannot be both

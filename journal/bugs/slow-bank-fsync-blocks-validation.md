@@ -16,11 +16,16 @@ The thread of the head's periodic fsync was not reused: a blocked one must [not 
 A later change moved the rest of a fault-free run to threads: opening the state directory, the chain and the head, closing the head, and each server process's record of the run's end.
 A server process still acknowledges the end only after that write.
 
-**What stays in an event loop.** A restarted node fsyncs the small state files that it reads, before its first connection. So does a coordinator that changes its role, while it has connections.
-Under `defer`, the helper also writes each new deferred plan in its event loop, with two fsyncs. A trace of restarts and deferrals showed these calls; no slow disk was tried.
-Both are open. The reads are in constructors, and the write is part of the synchronous admission of a plan, so a thread needs new suspension points in elections and proposals. That was not attempted.
+**Reads.** Each read of a state file called fsync, because a killed writer may have left the value only in memory. That blocked a restarted node's event loop, and a coordinator's at each change of its role.
+The reads are in constructors, so threads would have added suspension points to elections. Instead, a node fsyncs all its state files once, in a thread, after it has locked the directory. No read calls fsync.
 
-**Cost.** One hand-over to a thread per checkpoint, validation and export. A step has none.
+**Deferred plans.** The helper wrote each in its event loop, and so did the orchestrator of a job with top-ups. Both now use the thread of the final plans, before the `Accept` and the `Announce`.
+The helper admits the plan into a copy of its history, and keeps the copy only after the write. So a proposal that closes meanwhile does not use up one of the step's two plans.
+A session reads the file only after that thread is idle.
 
-**Test.** `test_no_event_loop_calls_fsync_at_the_start_or_the_end_of_a_run` in `tests/cluster/storage/test_blocked_silo_disk.py`.
-`test_no_event_loop_calls_fsync_at_a_restart_or_a_takeover` and `test_no_event_loop_calls_fsync_for_a_deferred_plan` are expected to fail.
+**What stays in an event loop.** Writes that happen once: a failed range check and its clearing, which end or precede training, a new run's module fingerprint, and the removal of an end or a failure that no longer applies.
+
+**Cost.** One hand-over to a thread per checkpoint, validation, export and new deferred plan. Any other step has none.
+
+**Test.** The three `test_no_event_loop_calls_fsync` tests in `tests/cluster/storage/test_blocked_silo_disk.py`, and `tests/simulation/test_plan_admission.py`.
+`test_value_of_a_killed_writer_is_durable_before_it_is_read` replaces a test that required the fsync in the read itself.
