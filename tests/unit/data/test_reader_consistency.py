@@ -14,6 +14,7 @@ from duotrain.errors import DataError
 from support.data_fixtures import create_job
 
 JOB = create_job(data={"categorical": {"c": {"buckets": 4000}}})
+pytestmark = pytest.mark.usefixtures("compare_with_s3")
 
 
 def read_column(path, index, job=JOB):
