@@ -31,7 +31,7 @@ A new test that passed at once was not run on 0c1e8b0.
 | `evaluation_scores_trained_rows` | Added or removed rows | `test_evaluation_refuses_a_partial_overlap_with_the_trained_rows` | **[Open](bugs/evaluation-of-overlapping-rows.md)**, as before |
 | `audit_verifies_rewound_model` | Rewind counts in the servers' records | `test_later_evidence_does_not_vouch_for_a_discarded_model` | Passed |
 | `failed_result_is_outdated` | The launcher deletes a `failed` | + `test_stopped_bank_with_a_stored_failure_keeps_it_and_does_not_exit_with_0` | Passed |
-| | An agent deletes it | `test_failure_stands_until_a_replay_passes`, of the store that both use | Passed |
+| | An agent deletes it | `test_failure_stands_until_a_replay_passes`, of the store that both use. Manual: a refused `submit --verify` after a `failed` | The `failed` stayed |
 | `refused_verification_erases_passed` | A `submit --verify` that fails, and one that is cancelled | Manual, with four agents | Each `passed` stayed |
 | `stopped_verification_exits_zero` | Ctrl-C | `test_stopped_bank_does_not_exit_with_0` | Passed |
 | | A bank with a stored `failed` | + `test_stopped_bank_with_a_stored_failure_keeps_it_and_does_not_exit_with_0` | Passed |
@@ -76,7 +76,7 @@ Four finds name no further case: `report_affirms_partial_logs`, `continued_adopt
 ## Not run
 
 - A PyTorch upgrade that changes a fingerprint. Only one version was installed. The same comparison refuses an edited factory.
-- An agent's repetition after a stored `failed`, with real agents. They were run only after a `passed`.
+- An agent that starts its silo after a stored `failed`. In the manual run, the agent refused before that.
 - Errors of the final scoring other than a missing model file and a full disk.
 - The exit of a passed bank that starts before both servers. It still exits after `--linger` if no server answers.
 - The two CSV cases on a large file. The test empties a small file after the start instead.
