@@ -12,7 +12,7 @@ A standby that had missed a failure and its clearing required no bank's clearing
 **Cause.** A hello named a clearing only by its record index, which a repeated failure shares. A standby copied a failure, but not a clearing.
 
 **Fix.** A failure names its attempt. A node stores each report with its reporter, its attempt and the number of earlier clearings. A bank must present one attempt
-of its newest reports, so any of the replicas that reported is enough. A server's two coordinators exchange their clearings: the later one counts, and equal ones merge.
+of its newest reports, so any of the replicas that reported is enough. A server's two coordinators exchange their clearings: [each bank's newest report counts](older-clearing-replaces-newer.md).
 
 **Rejected.** One attempt ID for the whole failure would refuse a bank that reported another attempt of the same session.
 

@@ -149,7 +149,7 @@ class Coordinator:
         servers = options.consortium.servers
         server, other_server = servers[server_index], servers[1 - server_index]
         changes, mailboxes, peer = Notifier(), Mailboxes(), ExclusiveLink(other_server.name)
-        range_checks = RangeChecks(peer, mailboxes, changes, monitor, ledger.get_run_id)
+        range_checks = RangeChecks(peer, mailboxes, changes, monitor, ledger, get_role)
         hosts = [address.host for address in server.workers]
         workers = WorkerPool(server.name, len(hosts), mailboxes, changes, hosts, server_index)
         self._node = CoordinatorNode(

@@ -8,7 +8,7 @@ import itertools
 from collections.abc import Callable, Sequence
 from typing import Literal
 
-from duotrain.config.run_table import RunId
+from duotrain.commit.ledger import Ledger
 from duotrain.coordinator.silos.record_stream import SiloLink
 from duotrain.monitoring.monitor import Monitor
 from duotrain.net.connection import Connection
@@ -16,9 +16,11 @@ from duotrain.protocol.messages import (
     Attempt,
     CheckShare,
     ChecksPassed,
+    Epoch,
     FailedCheck,
     ReportedFailure,
 )
+from duotrain.protocol.standby_messages import CoordinatorRole
 from duotrain.ring.types import Words
 from duotrain.runtime.failed_checks import FailedCheckFile
 from duotrain.runtime.links import ExclusiveLink
@@ -41,15 +43,20 @@ class RangeChecks:
         mailboxes: Mailboxes,
         changes: Notifier,
         monitor: Monitor,
-        get_run_id: Callable[[], RunId],
+        ledger: Ledger,
+        get_role: Callable[[], CoordinatorRole],
     ) -> None:
-        self.file = FailedCheckFile(monitor.state_directory, monitor, get_run_id)
+        self.file = FailedCheckFile(monitor.state_directory, monitor, ledger.get_run_id)
+        self._rewind_count = ledger.run.rewind_count
+        self._get_role = get_role
         self._peer = peer
         self._mailboxes = mailboxes
         self._changes = changes
 
     def record_failure(self, failure: FailedCheck, reporter_name: str) -> None:
-        if self.file.record_failure(failure, reporter_name):
+        role = self._get_role()
+        epoch = Epoch(self._rewind_count, role.term_number or 0, role.is_elected)
+        if self.file.record_failure(failure, reporter_name, epoch):
             self._peer.send(failure)
         self._changes.notify()  # A standby also gets each further reporter_name.
 

@@ -114,12 +114,22 @@ class FailedCheck(BaseMessage, frozen=True):
         escape_reason(self)
 
 
-class FailureReport(NamedTuple):
-    """A party's FailedCheck, which a node received after clearing_count clearings."""
+class Epoch(NamedTuple):
+    """Increases whenever a server's two coordinators part or link, also after a lost disk."""
 
+    rewind_count: Index = 0
+    term_number: Index = 0
+    is_elected: bool = False
+
+
+class FailureReport(NamedTuple):
+    """A party's FailedCheck, which a node received in `epoch`, after clearing_count clearings."""
+
+    epoch: Epoch
     clearing_count: Index
     reporter_name: str
     failed_attempt: FailedAttemptId
+    record_index: Index
 
 
 ReportedFailure = tuple[FailedCheck, frozenset[FailureReport]]

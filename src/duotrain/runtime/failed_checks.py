@@ -6,14 +6,14 @@ therefore final, so that it cannot repeat this with other errors.
 
 import contextlib
 import re
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from pathlib import Path
 from typing import NamedTuple
 
 from duotrain.config.run_table import RunId
 from duotrain.errors import ConfigError, CorruptFileError, DiskFullError, StorageError, quote_claim
 from duotrain.monitoring.monitor import Monitor
-from duotrain.protocol.messages import Attempt, FailedCheck, FailureReport, ReportedFailure
+from duotrain.protocol.messages import Attempt, Epoch, FailedCheck, FailureReport, ReportedFailure
 from duotrain.storage.atomic_file import PRIVATE_MODE, sync_path
 from duotrain.storage.state_directory import (
     LOCK_FILE_NAME,
@@ -51,12 +51,18 @@ def read_failed_check(
 
 
 def _get_reports(content: _Content) -> frozenset[FailureReport]:
-    """A file of release 0.3.0 has only reporter_name."""
-    return content.reports or frozenset([FailureReport(0, content.reporter_name, b"")])
+    """A file of release 0.3.0 has only reporter_name. No record_index exceeds the failure's."""
+    index = content.failure.index
+    reports = content.reports or [FailureReport(Epoch(), 0, content.reporter_name, b"", index)]
+    return frozenset(x._replace(record_index=min(x.record_index, index)) for x in reports)
 
 
-def _count_clearings(cleared: ReportedFailure | None) -> int:
-    return 1 + max(cleared[1]).clearing_count if cleared else 0
+def _select_newest_reports(reports: Iterable[FailureReport], name: str) -> list[FailureReport]:
+    """Return the party's reports of its last clearing. A repeated attempt counts as its first."""
+    own_reports = sorted((x for x in reports if x.reporter_name == name), reverse=True)
+    first_reports = {(x.failed_attempt, x.record_index): x for x in own_reports}.values()
+    newest_order = max(((x.epoch, x.clearing_count) for x in first_reports), default=None)
+    return [x for x in first_reports if (x.epoch, x.clearing_count) == newest_order]
 
 
 def _get_file(state_directory: Path) -> StateFile[_Content]:
@@ -119,24 +125,30 @@ class FailedCheckFile:
             # Another run's file would count again if this node lost its chain or head.
             _remove_failure_files(state_directory)
 
-    def record_failure(self, failure: FailedCheck, reporter_name: str) -> bool:
+    def record_failure(
+        self, failure: FailedCheck, reporter_name: str, epoch: Epoch | None = None
+    ) -> bool:
         """Store and log the failure and return True, unless it or an earlier one is known."""
-        cleared = self.find_own_clearing()
-        reports = self._reports
-        if cleared and cleared[0].index == failure.index:
-            reports |= cleared[1]
+        reports, epoch, clearing_count = self._reports, epoch or Epoch(), 0
+        if cleared := self.find_own_clearing():
+            reports |= {report for report in cleared[1] if report.record_index == failure.index}
+            newest = max(cleared[1])
+            epoch, clearing_count = max(epoch, newest.epoch), newest.clearing_count + 1
         key = reporter_name, failure.failed_attempt
         if all(key != (report.reporter_name, report.failed_attempt) for report in reports):
-            reports |= {FailureReport(_count_clearings(cleared), *key)}
+            reports |= {FailureReport(epoch, clearing_count, *key, failure.index)}
         return self._store_failure(failure, reporter_name, reports)
 
     def adopt_checks(self, failed: ReportedFailure | None, cleared: ReportedFailure | None) -> bool:
-        """Merge the state of this server's other coordinator. Return whether `failed` is new."""
+        """Merge the state of this server's other coordinator. Return whether `failed` is new.
+
+        The clearings are united, so no party's report replaces that of another party.
+        """
         own = self.find_own_clearing()
-        if cleared and _count_clearings(cleared) >= _count_clearings(own):
+        if cleared:
             failure, reports = cleared
-            if own and _count_clearings(cleared) == _count_clearings(own):
-                failure, reports = min(own[0], failure, key=lambda x: x.index), own[1] | reports
+            if own:
+                failure, reports = max(own[0], failure, key=lambda x: x.index), own[1] | reports
             if (failure, reports) != own:
                 name, self.cleared_index = max(reports).reporter_name, failure.index
                 self._cleared = _Content(failure, name, self._get_run_id(), reports)
@@ -184,23 +196,18 @@ class FailedCheckFile:
         return cleared.failure, _get_reports(cleared)
 
     def find_cleared_failure(self, reporter_name: str) -> FailedCheck | None:
-        """Return the failure of `find_own_clearing`, if `reporter_name` had reported it."""
+        """Return the newest cleared failure that `reporter_name` had reported."""
         cleared = self.find_own_clearing()
-        if cleared is None or all(x.reporter_name != reporter_name for x in cleared[1]):
+        if cleared is None or not (reports := _select_newest_reports(cleared[1], reporter_name)):
             return None
         attempt = min(self.list_required_attempts(reporter_name), default=b"")
-        return FailedCheck(cleared[0].index, cleared[0].reason, attempt)
+        return FailedCheck(min(x.record_index for x in reports), cleared[0].reason, attempt)
 
     def list_required_attempts(self, reporter_name: str) -> list[bytes]:
         """Return the known attempts of the party's newest cleared reports. It must clear one."""
         reports = _get_reports(self._cleared) if self._cleared else frozenset()
-        own_reports = [report for report in reports if report.reporter_name == reporter_name]
-        count = max((report.clearing_count for report in own_reports), default=0)
-        return [
-            report.failed_attempt
-            for report in own_reports
-            if report.clearing_count == count and report.failed_attempt
-        ]
+        newest_reports = _select_newest_reports(reports, reporter_name)
+        return [report.failed_attempt for report in newest_reports if report.failed_attempt]
 
     def list_cleared_attempts(self) -> tuple[bytes, ...]:
         reports = _get_reports(self._cleared) if self._cleared else frozenset()

@@ -6,7 +6,7 @@ from unittest import mock
 import pytest
 
 from duotrain.config.run_table import RunId
-from duotrain.protocol.messages import FailedCheck
+from duotrain.protocol.messages import Epoch, FailedCheck
 from duotrain.runtime.failed_checks import FailedCheckFile, clear_failed_check
 from duotrain.storage import state_file
 from duotrain.storage.state_directory import LOCK_FILE_NAME
@@ -93,7 +93,6 @@ def test_both_coordinators_keep_the_later_clearing(tmp_path, order):
         assert FailedCheckFile(directory, mock.Mock()).list_required_attempts("bank-a") == [b"2"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="clearings are ordered by count")
 def test_emptied_coordinator_keeps_its_newer_clearing(tmp_path):
     def open_file(name):
         return FailedCheckFile(tmp_path / name, mock.Mock(party_name="orchestrator"))
@@ -109,3 +108,51 @@ def test_emptied_coordinator_keeps_its_newer_clearing(tmp_path):
     clear_new_failure("emptied", FailedCheck(9, "too large", b"third"), "bank-b")
     open_file("emptied").adopt_checks(None, open_file("partner").find_own_clearing())
     assert open_file("emptied").find_cleared_failure("bank-b") is not None
+
+
+def clear_report(directory, index, name, attempt_id, epoch):
+    """Return the reopened file."""
+    directory.mkdir(exist_ok=True)
+    (directory / LOCK_FILE_NAME).touch()
+    failure = FailedCheck(index, "too large", attempt_id)
+    FailedCheckFile(directory, mock.Mock()).record_failure(failure, name, epoch)
+    assert clear_failed_check(directory)
+    return FailedCheckFile(directory, mock.Mock())
+
+
+def exchange_clearings(first, second):
+    first_clearing, second_clearing = first.find_own_clearing(), second.find_own_clearing()
+    first.adopt_checks(None, second_clearing)
+    second.adopt_checks(None, first_clearing)
+
+
+@pytest.mark.parametrize("index", [4, 5, 9])
+@pytest.mark.parametrize("partner_clearing_count", [1, 2])
+@pytest.mark.parametrize("epoch", [Epoch(0, 3, True), Epoch(0, 4), Epoch(1, 0)], ids=str)
+def test_report_of_a_later_epoch_is_the_newest(tmp_path, index, partner_clearing_count, epoch):
+    for number in range(partner_clearing_count):
+        partner = clear_report(tmp_path / "partner", 5, "bank-a", bytes([number]), Epoch(0, 3))
+    exchange_clearings(partner, clear_report(tmp_path / "emptied", index, "bank-a", b"new", epoch))
+    for directory in tmp_path.iterdir():
+        file = FailedCheckFile(directory, mock.Mock())
+        assert file.find_cleared_failure("bank-a") == FailedCheck(index, "too large", b"new")
+        assert file.list_required_attempts("bank-a") == [b"new"]
+
+
+def test_each_bank_keeps_the_record_index_of_its_report(tmp_path):
+    first = clear_report(tmp_path / "first", 5, "bank-a", b"1", Epoch(0, 3))
+    exchange_clearings(first, clear_report(tmp_path / "second", 9, "bank-b", b"2", Epoch(0, 4)))
+    assert [first.find_cleared_failure(name).index for name in ("bank-a", "bank-b")] == [5, 9]
+
+
+def test_repeated_report_of_an_earlier_attempt_is_not_the_newest(tmp_path):
+    clear_report(tmp_path / "partner", 5, "bank-a", b"1", Epoch(0, 1))
+    partner = clear_report(tmp_path / "partner", 5, "bank-a", b"2", Epoch(0, 2))
+    exchange_clearings(partner, clear_report(tmp_path / "emptied", 5, "bank-a", b"1", Epoch(0, 3)))
+    assert partner.list_required_attempts("bank-a") == [b"2"]
+
+
+def test_report_after_the_removal_of_the_standby_is_the_newest(tmp_path):
+    clear_report(tmp_path, 5, "bank-a", b"1", Epoch(0, 3))
+    file = clear_report(tmp_path, 5, "bank-a", b"2", Epoch())
+    assert file.list_required_attempts("bank-a") == [b"2"]
