@@ -17,6 +17,8 @@ Independent tests of 0c1e8b0 then lost confirmed steps in five more ways, and ea
 4. A coordinator that is neither linked nor alone accepts no client and [opens no session](bugs/replaced-pending-record-confirmed.md). Only a linked one reports a loss, and any other resigns.
    One that is not alone [probes its link](bugs/paused-coordinator-updates-restored-pair.md) before it synchronizes with the other server.
 5. A coordinator asks for votes only after most banks have answered it.
+6. A bank moves its vote only once its candidate has [begun a later ballot](bugs/split-vote-waits-for-absent-bank.md), which a winner never does.
+7. A vote can [require a record](bugs/restarted-banks-refuse-lagging-standby.md) that its candidate must copy from the helper before it continues.
 
 ## Options
 
@@ -75,7 +77,7 @@ Rule 1 then keeps the replaced records, and stops their coordinator with an erro
 
 By reading, two different banks that are each restored during an election could also elect a second coordinator at each server. The model is too small for that.
 
-Four schedules wait for an operator. [The attempts to end those waits](bugs/election-waits-for-an-operator.md) each failed in the model.
+Two schedules wait for an operator. [Each equals one in which a takeover loses steps](bugs/election-waits-for-an-operator.md).
 
 A bank's replica with an earlier run's directory and the same run ID still halts a run, because it equals a replica that alone remembers what both servers have lost.
 A random default ID was not added, because parties that each write the consortium file would get different ones.

@@ -22,6 +22,16 @@ A narrower rule was then run: refuse the replica only if the chain has another s
 failed: the only replica that remembered 4 lost steps was refused, and the run never halted. The two tests give the servers the same
 input, a chain from step 0 and a head under another setup record with the same job, data and run ID. So any rule that passes the first hides the loss in the second.
 
+**No rule can separate them.** Let a run stop at step N, and keep the directory of one spare replica.
+
+| | History A | History B |
+|---|---|---|
+| 1 | Every other state directory is lost | The operators empty every other one for a new run |
+| 2 | All nodes start with the same job, data and consortium file | The same |
+
+Every file and message is equal in both, and the spare's head has the same random values. A must halt, because it has lost N confirmed steps, so B halts too.
+An ID that the nodes draw would be lost in A as it is in B. Only the operators know which happened, and `--run-id` is how they say it.
+
 **Cost.** None.
 
 **Test.** `tests/cluster/admission/test_other_runs.py`

@@ -30,7 +30,7 @@ Recognizing a restore by a file's inode or change time would miss a snapshot of 
 **Cost.** A step has no new message or fsync. A synchronization has one round trip to the standby, and a voter has an idle connection to a sole coordinator. An operator must start the missing coordinator if:
 
 - most banks and a coordinator of the other server restart, and the missing one was not voted out before. That includes a restart of every node, as after an early release;
-- most banks restart, and the orchestrator's active coordinator is lost between the helper's confirmation of a record and its standby's copy.
+- most banks restart, and the orchestrator's active coordinator is lost between the helper's confirmation of a record and its standby's copy. [A later fix](restarted-banks-refuse-lagging-standby.md) ended this wait.
 
 Three tests expected such elections, and now expect the wait and its remedy. Five used one to reach another state, and now reach it otherwise.
 

@@ -49,10 +49,14 @@ class Bounds(NamedTuple):
     bank_disks: tuple = ("old", "empty")
     backup_count: int = 0
     """One such event replaces the backups of all nodes."""
+    ballot_count: int = 0
+    """A candidate begins its next ballot at any time, also without split votes."""
     is_broadcast: bool = False
     """Each vote, and the loss of their link, reaches both coordinators at once."""
     has_bank_replicas: bool = False
     """A further replica of each bank, with any head, can train in place of the voter."""
+    has_absent_voter: bool = False
+    """The last bank's voter is down. Its other replica trains."""
     blocked_links: frozenset = frozenset()
     """(sender, receiver) pairs, in which a bank is "bank"."""
     properties: tuple = ("fork", "discard", "false loss")
@@ -81,6 +85,8 @@ class State(NamedTuple):
     budget: tuple
     backups: tuple = ()
     """The coordinators' disks and the banks' disks."""
+    winners: frozenset = frozenset()
+    """Each election's (coordinator, term number), if "two winners" is a checked property."""
 
 
 BUDGET_NAMES = [name for name in Bounds._fields if name.endswith("_count")][2:]
@@ -120,6 +126,7 @@ class Model:
         self._get_role = functools.cache(self._get_role)
         self._names = [0, 1, 2, 3][: 2 + bounds.standby_count]
         self._servers = range(bounds.standby_count)
+        self._voter_indexes = range(bounds.bank_count - bounds.has_absent_voter)
         self._initial = self._create_initial_state()
 
     def check_safety(self):
@@ -127,7 +134,10 @@ class Model:
         return len(self._explore_states(lambda state, successor: None))
 
     def check_liveness(self):
-        """Raise ViolationError unless a step can still commit in every reachable state."""
+        """Raise ViolationError unless a step can still commit in every reachable state.
+
+        With has_absent_voter, a state that has no ballot left is exempt.
+        """
         predecessors = defaultdict(list)
         parents = self._explore_states(lambda state, later: predecessors[later].append(state))
         pending = [state for state in parents if any(map(self._can_commit, *self._pair(state)))]
@@ -137,7 +147,8 @@ class Model:
                 live_states.add(state)
                 pending.append(state)
         for state in parents.keys() - live_states:
-            raise ViolationError(f"stall after {self._list_events(parents, state)}")
+            if self._spend_budget(state, "ballot_count") or not self.bounds.has_absent_voter:
+                raise ViolationError(f"stall after {self._list_events(parents, state)}")
         return len(parents)
 
     def _explore_states(self, observe_transition):
@@ -269,7 +280,7 @@ class Model:
         blocked_links = self.bounds.blocked_links
         for index in () if 1 in self._servers else range(len(state.banks)):
             yield ("roles", (2,), index), self._send_roles(state, index, (2,))
-        for index, server in itertools.product(range(len(state.banks)), self._servers):
+        for index, server in itertools.product(self._voter_indexes, self._servers):
             pair = 2 * server, 2 * server + 1
             senders = tuple(name for name in pair if (name, "bank") not in blocked_links)
             for names in {senders, *zip(senders)} - {()}:
@@ -304,6 +315,10 @@ class Model:
         state = state._replace(coordinators=replace_item(state.coordinators, name, coordinator))
         are_alone = [self._get_machine(state, other).is_alone for other in (name, name ^ 1)]
         self._require(not all(are_alone), "two are alone")
+        machine = self._get_machine(state, name)
+        if machine.is_elected and "two winners" in self.bounds.properties:
+            self._require((name ^ 1, machine.term.number) not in state.winners, "two winners")
+            return state._replace(winners=state.winners | {(name, machine.term.number)})
         return state
 
     def _count_vote(self, coordinator, name, bank, index):
@@ -344,6 +359,7 @@ class Model:
         is_connected, is_open = state.are_connected[server], self._is_open(*pair)
         for name, machine, other in zip(pair, machines, machines[::-1], strict=True):
             if not machine.is_linked:
+                yield from self._list_ballots(state, name)
                 continue
             is_fault = is_connected and is_open
             if is_fault and server and self._is_symmetric(state):
@@ -360,6 +376,13 @@ class Model:
             for later in self._spend_budget(state, "link_count"):
                 for successor in self._link_replicas(later, server):
                     yield ("link", server), successor
+
+    def _list_ballots(self, state, name):
+        machine = state.coordinators[name].machine
+        for later in self._spend_budget(state, "ballot_count"):
+            if (term := self.call(machine, "create_next_ballot")[1]) is not None:
+                machine = self._enter_term(machine, term, is_linked=False)
+                yield ("ballot", name), self._update(later, name, machine=machine)
 
     def _link_replicas(self, state, server):
         """Return the states after the follower's part of the handshake, and after all of it."""
@@ -402,13 +425,15 @@ class Model:
         )
 
     def _merge_chains(self, state, *pair):
-        """Return the session's chain, or None if it halts at a fork or cannot store a copy."""
+        """Return the session's chain, or None at a fork or if a server cannot continue it."""
         shorter, longer = sorted(pair, key=lambda name: len(state.coordinators[name].chain))
         first, second = state.coordinators[shorter].chain, state.coordinators[longer].chain
         is_equal = first == second or (
             is_prefix(first, second) and self._can_confirm(state, shorter)
         )
-        return second if is_equal else None
+        machines = (state.coordinators[name].machine for name in pair)
+        is_admitted = all(self.call(x, "admit_chain", len(second))[1] for x in machines)
+        return second if is_equal and is_admitted else None
 
     def _can_commit(self, state, *pair):
         chain = self._merge_chains(state, *pair)
@@ -427,7 +452,7 @@ class Model:
         return state
 
     def _connect_bank(self, state, index, pair):
-        for name in pair:
+        for name in pair if index in self._voter_indexes else ():
             if name // 2 in self._servers:
                 state = self._send_roles(state, index, (name,))
         return state

@@ -4,6 +4,7 @@ import pytest
 
 from simulation.scenario import SERVER_NAMES
 from simulation.standby_runs import start_run
+from simulation.test_elections import wait_for_vote_request
 from simulation.test_stale_coordinators import create_earlier_images
 from simulation.test_standbys import STANDBY_NAMES, begin_training
 
@@ -20,21 +21,6 @@ def test_run_resumes_if_all_nodes_restart_without_one_coordinator_of_each_server
         assert run.run_for(20, lambda step=run.step: run.step > step + 2)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the helper has one record more")
-def test_restarted_banks_elect_the_standby_of_an_orchestrator_that_is_lost_in_a_commit():
-    with start_run() as run:
-        begin_training(run)
-        points = []
-        run.world.on_point = lambda process, point_name: points.append(point_name)
-        run.wait_until(lambda: "send ChainAcknowledgement" in points)
-        run.lose_node("orchestrator")
-        restart_banks = [run.lose_node(node.name, "kill") for node in run.world.silos]
-        run.run_for(0.5)
-        for restart_bank in restart_banks:
-            restart_bank()
-        assert run.run_for(20, lambda step=run.step: run.step > step + 2)
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it equals a loss at both servers")
 def test_earlier_runs_replica_with_the_same_run_id_does_not_halt_the_run():
     image = create_earlier_images()["bank-000.0"]
@@ -45,24 +31,6 @@ def test_earlier_runs_replica_with_the_same_run_id_does_not_halt_the_run():
         run.replace_disk("bank-000.1", image)
         run.run_for(1)
         assert not errors.keys() & SERVER_NAMES
-
-
-def wait_for_vote_request(run):
-    """The helper's two coordinators stay disconnected, and replica 0 asks first."""
-    begin_training(run)
-    run.cut_link("helper", "helper.1", is_reset=True)
-    run.wait_until(lambda: run.get_asking_names() == {"helper"})
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no candidate concedes")
-def test_run_resumes_after_a_split_vote_with_a_bank_down():
-    with start_run(replica_counts=(1, 1, 2)) as run:
-        begin_training(run)
-        run.lose_node("bank-002.0")  # Its replica 1 trains, but has no vote.
-        wait_for_vote_request(run)
-        link = run.nodes["helper"], run.nodes["bank-001.0"]
-        run.world.network.blocked_until[link] = run.world.scheduler.now + 0.4
-        assert run.run_for(20, lambda step=run.step: run.step > step + 2)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may have confirmed records")

@@ -20,6 +20,9 @@ AFTER_TAKEOVER = Bounds(
     bank_disks=("old",),
     properties=("fork",),
 )
+BALLOTS = ONE_SERVER._replace(
+    commit_count=0, ballot_count=2, properties=(*ALL_PROPERTIES, "two winners")
+)
 BOUNDS = {
     "partitions": Bounds(commit_count=2, properties=ALL_PROPERTIES),
     "three banks": ONE_SERVER._replace(bank_count=3, properties=ALL_PROPERTIES),
@@ -49,6 +52,18 @@ BOUNDS = {
     "a sole coordinator's disk and lost votes": AFTER_TAKEOVER._replace(
         standby_count=1, link_count=0, bank_disks=("old", "empty")
     ),
+    "ballots with three banks": BALLOTS._replace(bank_count=3, ballot_count=1),
+    "ballots and restarts": BALLOTS._replace(restart_count=1, link_count=1),
+    "ballots and a coordinator disk": BALLOTS._replace(
+        coordinator_disk_count=1, backup_count=1, properties=ALL_PROPERTIES
+    ),
+    "ballots and a coordinator disk after a takeover": AFTER_TAKEOVER._replace(
+        ballot_count=1, link_count=0, bank_disk_count=0, has_bank_replicas=True
+    ),
+    "ballots and lost votes with a known result": BALLOTS._replace(
+        commit_count=1, bank_disk_count=1, is_broadcast=True, properties=ALL_PROPERTIES
+    ),
+    "ballots and restored banks": Bounds(ballot_count=1, bank_disk_count=1, bank_disks=("old",)),
     "two emptied coordinators": Bounds(
         commit_count=0, coordinator_disk_count=2, coordinator_disks=("empty",)
     ),
@@ -94,6 +109,16 @@ def check_takeover(name, fault, rules=Rules()):  # noqa: B008
 @pytest.mark.parametrize("name", [0, 1, 2, 3])
 def test_training_continues_after_every_single_fault(name, fault):
     check_takeover(name, fault)
+
+
+def check_ballots(has_absent_voter):
+    bounds = BALLOTS._replace(bank_count=3, ballot_count=1 + has_absent_voter)
+    return Model(bounds._replace(has_absent_voter=has_absent_voter)).check_liveness()
+
+
+@pytest.mark.parametrize("has_absent_voter", [False, True])
+def test_ballots_resolve_every_split_vote_and_add_no_stall(has_absent_voter):
+    assert check_ballots(has_absent_voter) > 400
 
 
 class ReleasedTermMachine(TermMachine):
@@ -184,7 +209,7 @@ def test_model_finds_the_missed_takeover_of_0c1e8b0():
 _TERMS, _VOTES = "coordinator.standby.terms", "silo.vote_rules:VoteMachine"
 MUTANTS = {
     "the loser stays a candidate": (
-        Edit(f"{_TERMS}:TermMachine.count_votes", "if has_lost and", "if False and"),
+        Edit(f"{_TERMS}:TermMachine._update_candidacy", "if has_lost:", "if False:"),
         "lost votes with a known result",
         "two are alone",
     ),
@@ -223,7 +248,26 @@ MUTANTS = {
         "a sole coordinator's disk and lost votes",
         "fork",
     ),
-    # These two would end a wait of test_election_limits.py.
+    "an elected coordinator ignores the votes' required_record_count": (
+        Edit(f"{_TERMS}:TermMachine.admit_chain", "self.term.required_record_count", "0"),
+        "a sole coordinator's disk and lost votes",
+        "fork",
+    ),
+    "a vote of an earlier ballot counts": (
+        Edit(f"{_TERMS}:TermMachine._select_votes", ">= min_ballot_number", ">= 0"),
+        "ballots with three banks",
+        "two are alone",
+    ),
+    "a restarted winner begins a ballot": (
+        Edit(
+            f"{_TERMS}:TermMachine.create_next_ballot",
+            "not term.was_elected and self.end_hash is None:\n        return term._replace(",
+            "True:\n        return term._replace(was_elected=False, ",
+        ),
+        "ballots and restarts",
+        "two winners",
+    ),
+    # These three would end a wait of test_election_limits.py.
     "a restarted bank needs only its head": (
         Edit(f"{_VOTES}._has_every_record", "    is_start =", "    return True\n    is_start ="),
         "restored banks after a takeover",
@@ -233,10 +277,19 @@ MUTANTS = {
         Edit(
             f"{_VOTES}.choose_vote",
             "vote.replica_index is not None",
-            "vote.replica_index in [role.replica_index for role in roles]",
+            "vote.replica_index in heard_ballots",
         ),
         "bank replicas",
         "fork",
+    ),
+    "a bank votes again if the other server can order the commits": (
+        Edit(
+            f"{_VOTES}.choose_vote",
+            "vote.replica_index is not None",
+            "vote.replica_index in (heard_ballots if self._has_current_pair else (0, 1))",
+        ),
+        "restarts",
+        "lost plan",
     ),
     "an empty standby starts a run": (
         Edit(f"{_VOTES}._has_every_record", " and role.replica_index == 0", ""),
@@ -251,3 +304,18 @@ def test_model_finds_each_mutant(name):
     edit, bounds_name, violation = MUTANTS[name]
     with apply_edits([edit]), pytest.raises(ViolationError, match=violation):
         Model(BOUNDS[bounds_name]._replace(properties=(violation,))).check_safety()
+
+
+@pytest.mark.parametrize(
+    ("function_name", "condition", "has_absent_voter"),
+    [
+        ("create_next_ballot", "self.needs_votes and", True),
+        ("_update_candidacy", "term.lost_ballot_number is not None and", False),
+    ],
+)
+def test_model_finds_the_stall_without_each_rule_of_the_ballots(
+    function_name, condition, has_absent_voter
+):
+    edit = Edit(f"{_TERMS}:TermMachine.{function_name}", condition, "False and")
+    with apply_edits([edit]), pytest.raises(ViolationError, match="stall"):
+        check_ballots(has_absent_voter)

@@ -112,24 +112,17 @@ def test_restored_banks_compare_the_only_standby_with_the_sole_coordinator(name)
 @pytest.mark.parametrize("name", SERVER_NAMES)
 @pytest.mark.parametrize("point", ["send ChainCommit", "send ChainAcknowledgement"])
 def test_restarted_banks_elect_a_current_standby(name, point):
-    """After its ChainAcknowledgement, the helper has one record more than orchestrator.1. That
-    equals a standby that has missed an election and one step."""
+    """After its ChainAcknowledgement, the helper has one record more than orchestrator.1."""
     with start_run() as run:
         begin_training(run)
         points = []
         run.world.on_point = lambda process, point_name: points.append(point_name)
         run.wait_until(lambda: point in points)
-        end_fault = run.lose_node(name)
+        run.lose_node(name)
         restart_banks = [run.lose_node(node.name, "kill") for node in run.world.silos]
         run.run_for(0.5)
         for restart_bank in restart_banks:
             restart_bank()
-        if (
-            run.count_records("orchestrator.1") < run.count_records("helper.1")
-            and name == "orchestrator"
-        ):
-            run.expect_stall(3)
-            end_fault()
         run.advance_by(3)
 
 
@@ -162,4 +155,95 @@ def test_bank_leaves_a_coordinator_that_returns_as_the_standby_of_a_repeated_ter
         for node_name in name, f"{name}.1", "bank-000.0", "bank-001.0":
             run.replace_disk(node_name, DiskImage())
         run.restart_node(SERVER_NAMES[1 - SERVER_NAMES.index(name)])
+        run.advance_by(3, timeout_seconds=30)
+
+
+def test_restarted_banks_elect_the_standby_of_an_orchestrator_that_is_lost_in_a_commit():
+    with start_run() as run:
+        begin_training(run)
+        points = []
+        run.world.on_point = lambda process, point_name: points.append(point_name)
+        run.wait_until(lambda: "send ChainAcknowledgement" in points)
+        run.lose_node("orchestrator")
+        restart_banks = [run.lose_node(node.name, "kill") for node in run.world.silos]
+        run.run_for(0.5)
+        for restart_bank in restart_banks:
+            restart_bank()
+        assert run.run_for(20, lambda step=run.step: run.step > step + 2)
+
+
+def test_standby_that_lacks_a_record_waits_if_the_helper_is_restored_after_the_votes():
+    """The votes equal those for a standby that has missed an election and one confirmed step."""
+    helper_names = "helper", "helper.1"
+    with start_run(step_count=20) as run:
+        run.observe_failover = lambda failover: None  # Only a replaced record is a violation.
+        begin_training(run)
+        images = {name: run.nodes[name].get_image() for name in helper_names}
+        run.advance_by(2)
+        points = []
+        run.world.on_point = lambda process, point_name: points.append(point_name)
+        run.wait_until(lambda: "send ChainAcknowledgement" in points)
+        end_fault = run.lose_node("orchestrator")
+        heal_links = run.cut_links(["orchestrator.1"], helper_names)
+        restart_banks = [run.lose_node(node.name, "kill") for node in run.world.silos]
+        run.run_for(0.5)
+        for restart_bank in restart_banks:
+            restart_bank()
+        run.run_for(3)
+        for name, image in images.items():
+            run.replace_disk(name, image)
+        heal_links()
+        run.expect_stall(20)
+        assert "may have newer records" in run.get_status("orchestrator.1").detail
+        end_fault()
+        run.check_models()
+
+
+def wait_for_vote_request(run):
+    """The helper's two coordinators stay disconnected, and replica 0 asks first."""
+    begin_training(run)
+    run.cut_link("helper", "helper.1", is_reset=True)
+    run.wait_until(lambda: run.get_asking_names() == {"helper"})
+
+
+def test_run_resumes_after_a_split_vote_with_a_bank_down():
+    with start_run(replica_counts=(1, 1, 2)) as run:
+        begin_training(run)
+        run.lose_node("bank-002.0")  # Its replica 1 trains, but has no vote.
+        wait_for_vote_request(run)
+        link = run.nodes["helper"], run.nodes["bank-001.0"]
+        run.world.network.blocked_until[link] = run.world.scheduler.now + 0.4
+        assert run.run_for(20, lambda step=run.step: run.step > step + 2)
+
+
+@pytest.mark.parametrize("name", ["helper", "helper.1"])
+def test_split_vote_elects_the_only_coordinator_that_both_voters_reach(name):
+    """bank-000 votes for the coordinator `name`, which bank-001 never reaches."""
+    other_name = "helper.1" if name == "helper" else "helper"
+    with start_run(replica_counts=(1, 1, 2)) as run:
+        begin_training(run)
+        run.lose_node("bank-002.0")
+        run.cut_link("helper", "helper.1", is_reset=True)
+        run.cut_links([name], ["bank-001.0"])
+        heal_links = run.cut_links([other_name], ["bank-000.0"])
+        run.run_for(0.5)
+        heal_links()
+        run.advance_by(3, timeout_seconds=30)
+        assert other_name in run.get_active_names()
+
+
+def test_restarted_coordinators_resolve_a_split_vote():
+    names = "helper", "helper.1"
+    with start_run(replica_counts=(1, 1, 2)) as run:
+        begin_training(run)
+        run.lose_node("bank-002.0")
+        end_faults = [run.lose_node(name) for name in names]
+        run.cut_link(*names)
+        heal_faults = [run.cut_links([x], [f"bank-00{1 - i}.0"]) for i, x in enumerate(names)]
+        for end_fault in end_faults:
+            end_fault()
+        run.run_for(2)
+        heal_faults[0]()
+        run.run_for(2)
+        heal_faults[1]()
         run.advance_by(3, timeout_seconds=30)

@@ -41,6 +41,7 @@ class CoordinatorRole(BaseMessage, frozen=True):
         link_term_number: The term that it shares with the other while they are linked, or else 0.
         setup_hash: That of its chain's first record, or empty.
         is_current: It is linked or has no standby, and has committed since any possible restore.
+        ballot_number: It has not won its term with a lower one, and never will.
     """
 
     replica_index: ReplicaIndex = 0
@@ -53,6 +54,7 @@ class CoordinatorRole(BaseMessage, frozen=True):
     link_term_number: Index = 0
     setup_hash: bytes = b""
     is_current: bool = False
+    ballot_number: Index = 0
 
     def get_rank(self) -> tuple[float, bool]:
         """A replaced coordinator that has not noticed ranks below its successor."""
@@ -69,10 +71,16 @@ class Vote(BaseMessage, frozen=True):
     """A silo's replica 0 to both coordinators: the newest term that it knows, and its choice.
 
     It is sent on each change, and in answer to each CoordinatorRole.
+
+    Attributes:
+        required_record_count: The chosen one may continue only a chain of at least this length.
+        ballot_numbers: The highest ballot_number of each replica that the silo knows in the term.
     """
 
     term_number: Index = 0
     replica_index: ReplicaIndex | None = None
+    required_record_count: Index = 0
+    ballot_numbers: tuple[Index, Index] = (0, 0)
 
 
 # Between the two coordinators of one server

@@ -10,10 +10,17 @@ A linked pair that has lost a disk can lack records too. So it counts for the ot
 election only if the pair is current, the bank has a head, and the candidate has the pair's records
 and not many more. A pair does not report each record, so that upper limit ends once the head
 advances: both servers have then synchronized their chains. A sole coordinator counts as a pair.
+
+The helper confirms a record first. So the orchestrator's candidate may lack the helper's last one,
+and the vote then requires it to copy that record before it commits another.
+
+A bank changes its vote within a term only if its candidate has begun a later ballot.
 """
 
 from collections.abc import Collection
 from typing import NamedTuple
+
+import msgspec
 
 from duotrain.protocol.standby_messages import CoordinatorRole, Vote
 
@@ -71,13 +78,37 @@ class VoteMachine:
         """Return the successor of the stored `vote`. It must be durable before it is sent."""
         roles = [role for role in roles if self.is_own_run(role, seen)]
         number = max([vote.term_number, *(role.term_number or 0 for role in roles)])
-        if number == vote.term_number and vote.replica_index is not None:
-            return vote
-        for role in sorted(roles, key=lambda role: (not role.is_elected, role.replica_index)):
-            is_eligible = role.is_elected or self._has_every_record(server_index, role, seen)
-            if role.term_number == number and is_eligible:
-                return Vote(number, role.replica_index)
-        return Vote(number)
+        vote = vote if number == vote.term_number else Vote(number)
+        roles = [role for role in roles if role.term_number == number]
+        heard_ballots = {role.replica_index: role.ballot_number for role in roles}
+        first, second = (max(x, heard_ballots.get(i, 0)) for i, x in enumerate(vote.ballot_numbers))
+        ballots = first, second
+        if vote.replica_index is not None and (
+            ballots[vote.replica_index] == vote.ballot_numbers[vote.replica_index]
+        ):
+            return msgspec.structs.replace(vote, ballot_numbers=ballots)
+
+        def get_order(role: CoordinatorRole) -> tuple[int, ...]:
+            return not role.is_elected, role.replica_index == vote.replica_index, role.replica_index
+
+        for role in sorted(roles, key=get_order):
+            if role.is_elected or self._has_every_record(server_index, role, seen):
+                return Vote(number, role.replica_index, 0, ballots)
+            if required_count := self._find_required_count(server_index, role, seen):
+                return Vote(number, role.replica_index, required_count, ballots)
+        return Vote(number, ballot_numbers=ballots)
+
+    def _find_required_count(
+        self, server_index: int, role: CoordinatorRole, seen: SeenChain
+    ) -> int | None:
+        """Return the helper's record count, if `role` lacks only the helper's last record."""
+        record_count = role.candidate_record_count
+        if server_index or record_count is None or record_count < seen.record_count:
+            return None
+        if self._min_record_counts != (record_count, record_count + 1):
+            return None
+        completed_role = msgspec.structs.replace(role, candidate_record_count=record_count + 1)
+        return record_count + 1 if self._has_every_record(0, completed_role, seen) else None
 
     def _has_every_record(self, server_index: int, role: CoordinatorRole, seen: SeenChain) -> bool:
         """Before a run's start or a rewind there is nothing to catch up with. Only replica 0 is

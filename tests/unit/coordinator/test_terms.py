@@ -45,3 +45,19 @@ def test_coordinators_with_empty_disks_continue_after_the_term_of_most_banks():
     machine = count_votes(0, [Vote(7), Vote(7), Vote(2**61)], StoredTerm())
     assert machine.is_term_obsolete()
     assert machine.create_state(ChainPosition(0, 0, b"", b"")).term_number == 7
+
+
+def test_loser_is_a_candidate_again_only_after_a_later_ballot_of_the_other():
+    machine = count_votes(0, [Vote(3, 0), Vote(3, 1), Vote(3, 1)], StoredTerm(3))
+    assert not machine.term.is_candidate
+    machine.record_vote(1, Vote(3, 0))
+    assert machine.count_votes() is None
+    machine.record_vote(1, Vote(3, 0, ballot_numbers=(0, 1)))
+    assert machine.count_votes() == StoredTerm(3)
+
+
+def test_winner_keeps_the_highest_required_record_count():
+    machine = count_votes(0, [Vote(3, 0), Vote(3, 0, 7), Vote(3, 1, 9)], StoredTerm(3))
+    assert machine.admit_chain(7)
+    assert not machine.admit_chain(6)
+    assert not machine.is_active

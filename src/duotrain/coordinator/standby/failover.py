@@ -300,10 +300,16 @@ class Failover:
                     is_final = isinstance(self._role, LogFollower) and self._role.has_final_record
                     self._terms.announce_end(self._ledger.head_hash, is_final)
                 try:
-                    if (term := self._terms.count_votes()) is not None:
+                    if (term := self._terms.count_votes() or self._find_next_ballot()) is not None:
                         await self._change_term(term, is_linked=False)
                 except DiskFullError as error:
                     self._record_full_disk(error)
+
+    def _find_next_ballot(self) -> StoredTerm | None:
+        terms = self._terms
+        term = terms.create_next_ballot()
+        is_split = term is not None and terms.has_split_votes()
+        return term if self._timer.poll_ballot(is_split, terms.term.ballot_number) else None
 
     def _may_announce_end(self) -> bool:
         """An early release counts only after a start, because the banks may still be training."""

@@ -111,6 +111,11 @@ class LogSender:
             elif terms.end_hash is not None:
                 raise SessionError("This server's other coordinator may have taken over.")
             await self._changes.wait_for_change()
+        if not terms.admit_chain(self._ledger.record_count + max(0, -surplus_record_count)):
+            raise SessionError(
+                f"The banks' votes require {terms.term.required_record_count} records, and only "
+                "this server's other coordinator may have the last."
+            )
 
     async def fetch_entries(self, start_index: int) -> list[Entry]:
         return [] if self._link is None else await self._link.fetch_entries(start_index)

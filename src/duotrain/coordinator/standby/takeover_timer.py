@@ -14,6 +14,9 @@ STANDBY_DELAY_SECONDS = 0.1
 STARTUP_DELAY_SECONDS = 1.0
 """Two coordinators that start together connect in this time, and then need no votes."""
 NEW_STANDBY_DELAY_SECONDS = 5.0
+BALLOT_SECONDS = 2.0, 1.0
+"""Split votes end the first ballot after this time, by replica index. Each further ballot
+lasts twice as long, so the two take turns, and slow votes count in the end."""
 DISK_FAULT_SECONDS = 1.0
 RECONNECTION_SECONDS = 2.0
 """A run's end waits this long after a lost link, because the standby may be reconnecting."""
@@ -30,6 +33,8 @@ class TakeoverTimer:
         self._disk_fault_end_time = self._reconnection_end_time = 0.0
         self._doubling_count = self._silence_record_count = self._silent_poll_count = 0
         self._peak_poll_count = 0.0
+        self._ballot_seconds = BALLOT_SECONDS[replica_index]
+        self._split_time: float | None = None
 
     def record_poll(self, silent_poll_count: int, record_count: int) -> bool:
         """Return whether silent_poll_count has reached the timeout.
@@ -53,7 +58,7 @@ class TakeoverTimer:
     def record_lost_link(self, is_active: bool) -> float:
         """Return the seconds until `may_ask_for_votes`."""
         delay_seconds = 0.0 if is_active else STANDBY_DELAY_SECONDS
-        self._vote_time = self._get_time() + delay_seconds
+        self._vote_time, self._split_time = self._get_time() + delay_seconds, None
         self._reconnection_end_time = self._get_time() + RECONNECTION_SECONDS
         return delay_seconds
 
@@ -62,6 +67,14 @@ class TakeoverTimer:
 
     def may_ask_for_votes(self) -> bool:
         return self._get_time() >= self._vote_time
+
+    def poll_ballot(self, has_split_votes: bool, ballot_number: int) -> bool:
+        """Return whether the votes have been split for the whole timeout of ballot_number."""
+        now, split_time = self._get_time(), self._split_time
+        split_time = now if split_time is None else split_time
+        is_due = now >= split_time + self._ballot_seconds * 2**ballot_number
+        self._split_time = split_time if has_split_votes and not is_due else None
+        return has_split_votes and is_due
 
     def record_disk_fault(self) -> None:
         self._disk_fault_end_time = self._get_time() + DISK_FAULT_SECONDS

@@ -9,6 +9,9 @@ certain that the other coordinator cannot become active. There are two ways to b
   other begins the next. It is alone until it admits its standby as a second candidate.
 - They are not linked, and a majority of the banks has elected it. A bank votes once per term.
 
+If the votes are split, a candidate that has not won durably begins a later *ballot*. It counts no
+earlier vote from then on, so those banks may vote again.
+
 Disks can be lost or restored, so four further rules limit the harm of a wrong election.
 
 - Two chains of which neither is a prefix of the other form no link, unless a rewind separates them.
@@ -23,7 +26,7 @@ No rule depends on a clock. tests/simulation/election_model.py explores every sc
 model, and journal/election-rules.md has the argument.
 """
 
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from typing import Literal, NamedTuple
 
 from duotrain.protocol.standby_messages import ChainPosition, CoordinatorRole, ReplicaState, Vote
@@ -38,12 +41,17 @@ class StoredTerm(NamedTuple):
     """The default is that of an empty state directory.
 
     With fewer records than min_current_record_count, both coordinators may lack confirmed ones.
+    required_record_count is the highest of the votes that elected this coordinator.
+    lost_ballot_number is the other's ballot with a majority, if only that has ended the candidacy.
     """
 
     number: int = 0
     is_candidate: bool = True
     was_elected: bool = False
     min_current_record_count: int = 0
+    required_record_count: int = 0
+    ballot_number: int = 0
+    lost_ballot_number: int | None = None
 
 
 def outranks_replica(own: ReplicaState, other: ReplicaState, replica_index: int) -> bool:
@@ -137,6 +145,8 @@ class TermMachine:
         number = max([self.term.number, *filter(self._has_majority_reached, numbers)])
         term = self.term
         flags = self.is_alone, term.is_candidate, term.was_elected, self.is_active
+        if chain.record_count < term.required_record_count:  # The other may have it as pending.
+            flags = False, term.is_candidate, False, False
         min_count = term.min_current_record_count
         return ReplicaState(number, chain, *flags, min_count, self._was_linked, is_handing_over)
 
@@ -155,13 +165,14 @@ class TermMachine:
             link_term_number=self.term.number if self.is_linked else 0,
             setup_hash=chain.setup_hash,
             is_current=self.is_linked and chain.record_count >= self.term.min_current_record_count,
+            ballot_number=self.term.ballot_number if self.term.is_candidate else 0,
         )
 
     def is_term_obsolete(self) -> bool:
         """Return whether the linked coordinators could hold no election in their term."""
         number = self.term.number
         return self._has_majority(
-            lambda vote: vote.term_number >= number and vote != Vote(number, None)
+            lambda vote: (vote.term_number, vote.replica_index is not None) > (number, False)
         )
 
     def record_vote(self, silo_index: int, vote: Vote) -> None:
@@ -176,19 +187,61 @@ class TermMachine:
         """
         if self.is_linked or self.has_resigned:
             return None
-        number = self.term.number
-        min_number = number + (not self.term.is_candidate)
-        for vote in set(self.votes.values()):
-            is_own = vote.replica_index == self._replica_index and vote.term_number >= min_number
-            if is_own and self._has_majority(vote.__eq__):
-                term = self.term._replace(
-                    number=vote.term_number, is_candidate=True, was_elected=True
-                )
-                return None if self.is_elected and term == self.term else term
-        other_vote = Vote(number, 1 - self._replica_index)
-        has_lost = self._has_majority(lambda vote: vote.term_number > number or vote == other_vote)
-        if has_lost and self.term.is_candidate and self.end_hash is None:
-            return self.term._replace(is_candidate=False, was_elected=False)
+        if (term := self._find_won_term()) is not None:
+            return None if self.is_elected and term == self.term else term
+        term = self._update_candidacy()
+        return term if term != self.term and self.end_hash is None else None
+
+    def _find_won_term(self) -> StoredTerm | None:
+        term, index = self.term, self._replica_index
+        for number in {vote.term_number for vote in self.votes.values()}:
+            ballot_number = term.ballot_number if number == term.number else 0
+            votes = self._select_votes(number, index, ballot_number)
+            if number >= term.number + (not term.is_candidate) and self._is_majority(votes):
+                counts = [vote.required_record_count for vote in votes.values()]
+                count = max(term.required_record_count, *counts)
+                min_count = term.min_current_record_count
+                return StoredTerm(number, True, True, min_count, count, ballot_number)
+        return None
+
+    def _update_candidacy(self) -> StoredTerm:
+        """The other's later ballot shows that it has not used the majority of an earlier one."""
+        term, other_index = self.term, 1 - self._replica_index
+        lost_term = term._replace(is_candidate=False, was_elected=False, lost_ballot_number=None)
+        if self._has_majority(lambda vote: vote.term_number > term.number):
+            return lost_term
+        if not term.is_candidate and term.lost_ballot_number is None:
+            return term
+        votes = [vote for vote in self.votes.values() if vote.term_number == term.number]
+        ballots = [vote.ballot_numbers[other_index] for vote in votes]
+        ballot_number = max([term.lost_ballot_number or 0, *ballots])
+        other_votes = set(self._select_votes(term.number, other_index, ballot_number).values())
+        has_lost = self._has_majority(lambda x: x.term_number > term.number or x in other_votes)
+        if has_lost:
+            is_final = term.was_elected or self.is_alone
+            return lost_term._replace(lost_ballot_number=None if is_final else ballot_number)
+        if term.lost_ballot_number is not None and term.lost_ballot_number < ballot_number:
+            return term._replace(is_candidate=True, lost_ballot_number=None)
+        return term
+
+    def _select_votes(self, number: int, index: int, min_ballot_number: int) -> dict[int, Vote]:
+        """Return the votes for replica `index` in term `number`, by silo index."""
+        return {
+            silo_index: vote
+            for silo_index, vote in self.votes.items()
+            if (vote.term_number, vote.replica_index) == (number, index)
+            and vote.ballot_numbers[index] >= min_ballot_number
+        }
+
+    def has_split_votes(self) -> bool:
+        return all(self._select_votes(self.term.number, index, 0) for index in range(2))
+
+    def create_next_ballot(self) -> StoredTerm | None:
+        """A winner that has forgotten its election with its disk has no more records than the
+        other candidate, so it may give up its votes too."""
+        term = self.term
+        if self.needs_votes and not term.was_elected and self.end_hash is None:
+            return term._replace(ballot_number=term.ballot_number + 1)
         return None
 
     def must_deactivate(self, term: StoredTerm, record_count: int) -> bool:
@@ -198,11 +251,12 @@ class TermMachine:
         return not (term.is_candidate and (is_current or self.is_alone or term.was_elected))
 
     def enter_term(self, term: StoredTerm, is_linked: bool) -> None:
-        """Apply a result of `count_votes` or, with is_linked, of `create_link_term`."""
+        """With is_linked, `term` is a result of `create_link_term`."""
         self.term, self.is_linked = term, is_linked
         self._was_linked |= is_linked
         self.has_resigned &= not is_linked
-        self.is_active = self.is_alone = term.is_candidate and not self.has_resigned
+        is_leader = term.is_candidate and (is_linked or term.was_elected)
+        self.is_active = self.is_alone = is_leader and not self.has_resigned
         self.is_elected = self.is_active and term.was_elected
 
     def deactivate(self) -> None:
@@ -232,12 +286,16 @@ class TermMachine:
             self.deactivate()
         return self.is_linked
 
+    def admit_chain(self, record_count: int) -> bool:
+        """Return whether a session may continue from record_count records, and otherwise resign."""
+        return record_count >= self.term.required_record_count or self.admit_loss_report()
+
     def _has_majority_reached(self, number: int) -> bool:
         return self._has_majority(lambda vote: vote.term_number >= number)
 
     def _has_majority(self, is_counted: Callable[[Vote], object]) -> bool:
         return self._is_majority(frozenset(i for i, vote in self.votes.items() if is_counted(vote)))
 
-    def _is_majority(self, silo_indexes: frozenset[int]) -> bool:
+    def _is_majority(self, silo_indexes: Collection[int]) -> bool:
         """The first bank breaks a tie, so any two majorities have a bank in common."""
         return 2 * len(silo_indexes) + (0 in silo_indexes) > self._silo_count
