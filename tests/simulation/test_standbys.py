@@ -462,7 +462,7 @@ def test_standby_stores_every_bank_that_reported_a_failed_range_check():
         for node in run.world.coordinators:
             content = node.image.read_durable_file(FAILED_CHECK_FILE_NAME)
             *_, reports = msgspec.msgpack.decode(remove_checksum(content))
-            assert {name for _, name, _ in reports} >= {"bank-000", "bank-001"}, node.name
+            assert {report[2] for report in reports} >= {"bank-000", "bank-001"}, node.name
 
 
 def run_random_faults(seed):
