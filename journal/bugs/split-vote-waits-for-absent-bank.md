@@ -20,6 +20,7 @@ A coordinator may have seen the other's majority just before the other gave it u
 |---|---|
 | Replica 1 may concede while it needs votes | A new stall in the model after a mere cut of the replica link: it concedes while a majority for it is in flight, and replica 0 learns that it has lost. A restarted replica 1 that had been elected also concedes, and its final plan is lost |
 | Also, replica 0 stays a candidate after a lost election, and an elected replica 1 never concedes | Restored banks make both coordinators alone, and a replica 1 that led a link still loses its final plan |
+| A candidate begins a ballot only if it has received a vote for the other | One that the other's voters cannot reach kept its votes. The other's later ballot now shows it the split |
 | Only a process that has been linked begins a ballot | It passed the model, but two restarted coordinators stayed split. The rule is not needed: a winner that has forgotten its election has lost its later records and plans too |
 
 **Model.** Seven searches have ballots, with three banks, an absent voter, restarts, and old or empty disks. Two of them check that a commit stays reachable, and four mutants fail.

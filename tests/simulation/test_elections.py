@@ -216,34 +216,29 @@ def test_run_resumes_after_a_split_vote_with_a_bank_down():
         assert run.run_for(20, lambda step=run.step: run.step > step + 2)
 
 
-@pytest.mark.parametrize("name", ["helper", "helper.1"])
-def test_split_vote_elects_the_only_coordinator_that_both_voters_reach(name):
-    """bank-000 votes for the coordinator `name`, which bank-001 never reaches."""
-    other_name = "helper.1" if name == "helper" else "helper"
+def split_votes(run):
+    """bank-000 votes for helper, and bank-001 for helper.1. Return the function that heals
+    the link between bank-001 and helper."""
+    begin_training(run)
+    run.lose_node("bank-002.0")
+    wait_for_vote_request(run)
+    heal_links = run.cut_links(["helper"], ["bank-001.0"])
+    run.run_for(0.5)
+    assert run.get_asking_names() == {"helper", "helper.1"}
+    return heal_links
+
+
+def test_split_vote_elects_the_only_coordinator_that_both_voters_reach():
     with start_run(replica_counts=(1, 1, 2)) as run:
-        begin_training(run)
-        run.lose_node("bank-002.0")
-        run.cut_link("helper", "helper.1", is_reset=True)
-        run.cut_links([name], ["bank-001.0"])
-        heal_links = run.cut_links([other_name], ["bank-000.0"])
-        run.run_for(0.5)
-        heal_links()
+        split_votes(run)
         run.advance_by(3, timeout_seconds=30)
-        assert other_name in run.get_active_names()
+        assert "helper.1" in run.get_active_names()
 
 
 def test_restarted_coordinators_resolve_a_split_vote():
-    names = "helper", "helper.1"
     with start_run(replica_counts=(1, 1, 2)) as run:
-        begin_training(run)
-        run.lose_node("bank-002.0")
-        end_faults = [run.lose_node(name) for name in names]
-        run.cut_link(*names)
-        heal_faults = [run.cut_links([x], [f"bank-00{1 - i}.0"]) for i, x in enumerate(names)]
-        for end_fault in end_faults:
+        heal_links = split_votes(run)
+        end_faults = [run.lose_node(name) for name in ("helper", "helper.1")]
+        for end_fault in heal_links, *end_faults:
             end_fault()
-        run.run_for(2)
-        heal_faults[0]()
-        run.run_for(2)
-        heal_faults[1]()
         run.advance_by(3, timeout_seconds=30)

@@ -234,7 +234,11 @@ class TermMachine:
         }
 
     def has_split_votes(self) -> bool:
-        return all(self._select_votes(self.term.number, index, 0) for index in range(2))
+        """If the other's voters cannot reach this coordinator, only its ballot shows the split."""
+        number, other_index = self.term.number, 1 - self._replica_index
+        own_votes = self._select_votes(number, self._replica_index, 0).values()
+        has_other_votes = bool(self._select_votes(number, other_index, 0))
+        return any(has_other_votes or vote.ballot_numbers[other_index] for vote in own_votes)
 
     def create_next_ballot(self) -> StoredTerm | None:
         """A winner that has forgotten its election with its disk has no more records than the
