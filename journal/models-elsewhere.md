@@ -5,7 +5,7 @@
 **Method.** Each case below has an existing test, a new one (+), or one manual run with real processes. The named tests ran on the commit that adds this file.
 A new test that passed at once was not run on 0c1e8b0.
 
-**Result.** Two cases failed and are fixed. Three still fail, and have tests that are expected to fail. The last section lists what was not run.
+**Result.** Three cases failed and are fixed. Two still fail, and have tests that are expected to fail. The last section lists what was not run.
 
 | Find | Case | Test or command | Result |
 |---|---|---|---|
@@ -16,7 +16,7 @@ A new test that passed at once was not run on 0c1e8b0.
 | `first_release_model_changes_scores` | A warm start and an evaluation, with hashed and listed columns | Manual: `local` and `predict` of 2c5c32f, then `reference` | Equal scores, and a loss within 1e-7 |
 | | `="007"` in a listed column | + `test_formula_text_stays_unlisted_for_a_model_of_the_first_release` | Passed |
 | `frozen_run_activates_untrained_column` | One-hot and unstandardized columns | + `test_column_without_values_stays_null_before_a_frozen_linear_layer` | Passed |
-| | A warm start that is released at step 0 | + `test_column_without_values_stays_null_in_a_release_of_step_0` | **[Open](bugs/frozen-run-activates-untrained-column.md)** |
+| | A warm start that is released at step 0 | + `test_column_without_values_stays_null_in_a_release_of_step_0` | **[Fixed](bugs/frozen-run-activates-untrained-column.md)** |
 | `added_value_changes_scores` | `"A"` beside `"a"` | `test_added_spelling_starts_as_the_category_that_it_had` | Passed |
 | | `t`, `Y` and `yes` beside `[0, 1, 2]` | `test_added_value_that_unlists_boolean_words_needs_a_type` | Passed: such a warm start is refused. In a new run they stay unlisted |
 | `module_nan_scored_as_valid` | Infinite outputs, and a bank's metrics | + `test_row_with_a_non_finite_module_output_gets_no_score_and_no_metric` | Passed |

@@ -1,6 +1,6 @@
 # A frozen warm start activated a column's random weights
 
-**Status.** Fixed for frozen weights. Open for a release of step 0.
+**Status.** Fixed.
 
 **Found by.** The independent `models` test.
 
@@ -9,13 +9,15 @@
 
 **Cause.** A column left `untrained_columns` once it had values, whether or not its weights could train.
 
-**Fix.** It stays there if the first layer with weights is frozen, and `predict` names it. A warm start that is released at step 0 still
-activates it, like any column that has had few steps. Its metrics are those of that model.
+**Fix.** It stays there if the first layer with weights is frozen, and `predict` names it.
 
-**What remains.** That model has the earlier model's digest, and other scores for the column's values. The setup cannot know that the run will end at step 0, and the silos prepare their
-tables once. Keeping the earlier list only in the model file would leave it with another model's metrics. A fix must also clear the column in a validation of step 0, in every
-executor process and both references. It was not attempted. `training.steps = 0` is not affected.
+**Step 0.** A [further case](../models-elsewhere.md): a warm start that was released at step 0 had the earlier model's digest, and other scores for the column's values.
+Its validation loss was 0.616 instead of 0.557. The setup cannot know that the run will end there, and the silos prepare their tables once.
+
+The setup now also lists the `activated_columns`. The model of step 0 keeps them in `untrained_columns`, and a validation of step 0 clears them in each chunk, in the executors and both references.
+A bank's own metrics clear the model file's columns. A run that resumes trains them as before. Keeping the earlier list only in the model file would have left it with another model's metrics.
 
 **Cost.** None.
 
-**Test.** `test_column_without_values_stays_null_until_its_weights_train`. `test_column_without_values_stays_null_in_a_release_of_step_0` is expected to fail.
+**Tests.** `test_column_without_values_stays_null_until_its_weights_train`, `test_column_without_values_stays_null_in_a_release_of_step_0` and
+`test_populated_columns_are_null_in_the_metrics_of_step_0_and_train_afterwards`.

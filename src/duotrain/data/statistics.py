@@ -51,6 +51,8 @@ class Statistics:
     """The sorted forms of the hashed columns' cells, in this run and in the earlier ones."""
     key_format_hash: int = 0
     """Of each bank's name and date format for `data.split_key`. 0 if none has one, or unknown."""
+    activated_columns: tuple[str, ...] = ()
+    """The columns that a warm start treats as untrained until step 1. No model file has them."""
 
     def list_fingerprints(self) -> tuple[int, ...]:
         own = () if self.row_fingerprint is None else (self.row_fingerprint,)
@@ -65,13 +67,33 @@ def mark_untrained_columns(job: Job, statistics: Statistics, names: tuple[str, .
     return replace(statistics, std=std, untrained_columns=names)
 
 
+def get_step_statistics(job: Job, statistics: Statistics, step: int) -> Statistics:
+    """Return the statistics of the model after `step`, given those of its run."""
+    if step or not statistics.activated_columns:
+        return statistics
+    names = {*(statistics.untrained_columns or ()), *statistics.activated_columns}
+    ordered_names = tuple(name for name in get_null_values(job) if name in names)
+    return mark_untrained_columns(job, statistics, ordered_names)
+
+
+def clear_columns(job: Job, names: tuple[str, ...], rows: Rows) -> None:
+    """Give every cell of these columns the value that `untrained_columns` would give it."""
+    if names:
+        rows.numeric[:, [name in names for name in job.data.numeric]] = 0
+        _clear_categories(job, names, rows)
+
+
 def clear_untrained_categories(job: Job, statistics: Statistics, rows: Rows) -> None:
     """Give every cell of a categorical column in `untrained_columns` the index of null."""
     if statistics.untrained_columns:
-        null_values = get_null_values(job)
-        for index, name in enumerate(sorted(job.data.categorical)):
-            if name in statistics.untrained_columns:
-                rows.categories[:, index] = null_values[name]
+        _clear_categories(job, statistics.untrained_columns, rows)
+
+
+def _clear_categories(job: Job, names: tuple[str, ...], rows: Rows) -> None:
+    null_values = get_null_values(job)
+    for index, name in enumerate(sorted(job.data.categorical)):
+        if name in names:
+            rows.categories[:, index] = null_values[name]
 
 
 class ColumnMoments:

@@ -18,6 +18,7 @@ from duotrain.data.preparation.cache import open_temporary_cache
 from duotrain.data.preparation.row_set import RowSet
 from duotrain.data.sources.copies import check_distinct_tables
 from duotrain.data.sources.files import find_silo_files, find_validation_file, get_table_size
+from duotrain.data.statistics import clear_columns
 from duotrain.errors import ConfigError, RangeError
 from duotrain.model_file import resolve_run_rules
 from duotrain.mpc.plain import PlainEngine, run_immediately
@@ -224,7 +225,11 @@ class CentralRun:
             batch = self._next_batch
             if batch is not None and np.array_equal(batch.indexes, offsets[silos] + rows):
                 return batch
-            return self._read_chunk(silos, rows)
+            chunk = self._read_chunk(silos, rows)
+            if step == 0:
+                names = self.silo_state.statistics.activated_columns
+                clear_columns(self.model.job, names, chunk.rows)
+            return chunk
 
         def run_chunk(inputs: RowInputs, span: slice) -> tuple[dict[Sum, Words], list[Words]]:
             sizes = self.model.get_sum_sizes(kind)

@@ -11,6 +11,7 @@ from pathlib import Path
 import numpy as np
 
 from duotrain.config.job import Job
+from duotrain.data.statistics import clear_columns, get_step_statistics
 from duotrain.errors import ConfigError, RangeError
 from duotrain.model_file import Model, write_outputs
 from duotrain.nn.float_model import FloatModel, TrainingBatch
@@ -111,6 +112,8 @@ class FloatRun(CentralRun):
             indexes = silo.get_validation_indexes(self.layout.stream, silo_index)
             for start in range(0, len(indexes), _VALIDATION_CHUNK_SIZE):
                 rows = silo.read_chunk(indexes[start : start + _VALIDATION_CHUNK_SIZE], 0).rows
+                if step == 0:
+                    clear_columns(self._job, silo.activated_columns, rows)
                 logits = self._float_model.compute_logits(weights, rows)
                 summary += summarize_scores(
                     self._job, logits, rows.labels, key_arrays, rows.weights
@@ -130,7 +133,7 @@ class FloatRun(CentralRun):
         model = Model(
             job,
             self._float_model.layout.to_tensors(weights),
-            state.statistics,
+            get_step_statistics(job, state.statistics, step),
             step,
             split_history=state.split.history,
             best_step=best_step if job.validation.release_best else None,

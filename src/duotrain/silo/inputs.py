@@ -44,9 +44,8 @@ class SiloInputs:
         )
         await run_in_daemon_thread(lambda: self.data.open_tables(statistics))
         mean, std = statistics.mean.tolist(), statistics.std.tolist()
-        executors.broadcast(
-            OpenTables(mean, std, self.data.file_digests, statistics.untrained_columns)
-        )
+        columns = statistics.untrained_columns, statistics.activated_columns
+        executors.broadcast(OpenTables(mean, std, self.data.file_digests, *columns))
         self.has_open_tables = True
 
 

@@ -10,6 +10,7 @@ from pathlib import Path
 import numpy as np
 
 from duotrain.config.job import CrossEntropySpec
+from duotrain.data.statistics import clear_columns
 from duotrain.model_file import Model
 from duotrain.mpc.plain import PlainEngine, run_immediately
 from duotrain.nn.float_model import FloatModel
@@ -51,9 +52,11 @@ class ReleasedScores:
         rate = model.job.validation.false_positive_rate
         self._ranking = ExactRanking(count_histograms(model.job), rate, directory)
         self._max_logit_error, self._excess_count = 0.0, 0
+        self._untrained_columns = released.statistics.untrained_columns or ()
 
     def add_chunk(self, chunk: Chunk) -> None:
         job, labels = self._job, chunk.rows.labels
+        clear_columns(job, self._untrained_columns, chunk.rows)  # See `activated_columns`.
         logits = self._float_model.compute_logits(self._weights, chunk.rows)
         rounded = self.compute_fixed_point_logits(chunk)
         self._summary += summarize_scores(job, logits, labels, row_weights=chunk.rows.weights)

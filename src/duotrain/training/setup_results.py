@@ -175,6 +175,10 @@ def decode_statistics(job: Job, released: Words, earlier: Statistics | None) -> 
             if name in (earlier.untrained_columns or ())
             and not (is_populated and _trains_column(job, name))
         )
+    activated_columns: tuple[str, ...] = ()
+    if earlier is not None and job.get_rules().keeps_frozen_columns_untrained:
+        earlier_names = earlier.untrained_columns or ()
+        activated_columns = tuple(name for name in earlier_names if name not in untrained_columns)
     fingerprints = earlier.list_fingerprints() if earlier else ()
     statistics = mark_untrained_columns(job, statistics, untrained_columns)
     return replace(
@@ -183,6 +187,7 @@ def decode_statistics(job: Job, released: Words, earlier: Statistics | None) -> 
         earlier_fingerprints=fingerprints + list_unordered_fingerprints(job, released),
         column_forms=column_forms,
         key_format_hash=int(released[_get_key_format_span(job)].sum()),
+        activated_columns=activated_columns,
     )
 
 

@@ -11,7 +11,7 @@ import numpy as np
 from duotrain.compatibility.positional_split import Split, resolve_split
 from duotrain.compatibility.row_fingerprints import check_fingerprint
 from duotrain.config.run_rules import RunRules
-from duotrain.data.statistics import Statistics
+from duotrain.data.statistics import Statistics, get_step_statistics
 from duotrain.data.weight_totals import WeightTotals
 from duotrain.model_file import (
     Model,
@@ -420,7 +420,8 @@ class SiloState:
             best_step, _, silo_weights = Candidate.decode_words(weights)
         tensors = self._model.silo.layout.to_tensors(silo_weights)
         tensors |= self._model.server.layout.get_views(self._decode_server_weights(exported))
-        return Model(job, tensors, self.statistics, step, best_step=best_step)
+        statistics = get_step_statistics(job, self.statistics, step)
+        return Model(job, tensors, statistics, step, best_step=best_step)
 
     def _decode_server_weights(self, exported: Words | LazyWords) -> Floats:
         if self._model.job.training.is_evaluation:  # It reports the digest of its input.

@@ -4,13 +4,15 @@ import json
 import shutil
 
 import numpy as np
+import pyarrow as pa
 import pytest
 
 from duotrain import api
 from duotrain.config.job_file import load_job
 from duotrain.errors import ConfigError, DuotrainError
-from duotrain.model_file import read_model
+from duotrain.model_file import compute_model_digest, read_model, read_result
 from duotrain.net.identities.identity import generate_identity
+from duotrain.training.bank_metrics import read_bank_metrics
 from duotrain.training.continued_runs.continuation import open_state
 from duotrain.training.model import SplitModel
 from duotrain.training.silo_state import SiloState
@@ -120,6 +122,38 @@ def test_run_without_a_bank_of_a_private_run_does_not_show_its_gradients(tmp_pat
         for directory in (second.run_directory, tmp_path / "central")
     )
     np.testing.assert_allclose(continued, restarted, rtol=0, atol=1e-4)
+
+
+@pytest.mark.parametrize("silo_layers", [[], [{"type": "linear", "out_features": 8}]], ids=len)
+def test_populated_columns_are_null_in_the_metrics_of_step_0_and_train_afterwards(
+    tmp_path, silo_layers
+):
+    data = {"numeric": ["amount", "count"], "standardize": False, "split_key": "id"}
+    data |= {"categorical": {"code": {"values": ["a", "b"]}}, "validation_fraction": 0.3}
+    job = {"data": data, "model": {"silo": silo_layers}, "training": {"steps": STOP_STEP + 2}}
+
+    def create_columns(counts, codes):
+        table = create_table(600).append_column("id", pa.array(range(600)))
+        table = table.append_column("count", pa.array(counts * 300, pa.float64()))
+        return table.append_column("code", pa.array(codes * 300, pa.string()))
+
+    first = create_workspace(tmp_path, (400, 200), job, create_columns([None] * 2, [None] * 2))
+    expected = api.train_reference(*get_paths(first), steps=STOP_STEP)["validation"]
+    write_silos(first.data_directory, create_columns([3.0, -5.0], ["a", "b"]), (400, 200))
+    second = create_next_workspace(first, job, first.run_directory)
+    assert second.run_cluster(stop_step=0)["validation"]["loss"] == pytest.approx(
+        expected["loss"], abs=1e-5
+    )
+    model_path = second.run_directory / "model.safetensors"
+    assert set(read_model(model_path).statistics.untrained_columns) == {"count", "code"}
+    digest = compute_model_digest(read_model(model_path).tensors)
+    own = read_bank_metrics(second.run_directory / "bank-001", digest)["bank-001"].model
+    earlier_digest = read_result(first.run_directory)["model_digest"]
+    earlier = read_bank_metrics(first.run_directory, earlier_digest)["bank-001"].model
+    assert own["loss"] == pytest.approx(earlier["loss"], abs=1e-9)
+    assert api.verify_run(*get_paths(second)).is_equal
+    assert second.run_cluster()["model_digest"] == second.compute_reference_digest()
+    assert read_model(model_path).statistics.untrained_columns == ()
 
 
 def test_evaluation_gives_the_reference_metrics_and_no_histogram(tmp_path):

@@ -14,7 +14,7 @@ from duotrain.config.job_file import load_job
 from duotrain.config.run_rules import SETUP_VERSION, RunRules
 from duotrain.data.sources.files import CHECKSUM_FILE_NAME, is_in_s3_copy
 from duotrain.errors import ConfigError
-from duotrain.model_file import read_model, save_model
+from duotrain.model_file import read_model, read_result, save_model
 from duotrain.nn.optimizers.server import StateScales
 from duotrain.reference import fixed_point
 from support.cluster_harness import create_table, create_workspace, write_job, write_silos
@@ -327,10 +327,15 @@ def test_column_without_values_stays_null_before_a_frozen_linear_layer(tmp_path,
     assert scores == scores[:1] * 3
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the setup activates the column")
-def test_column_without_values_stays_null_in_a_release_of_step_0(tmp_path):
-    scores = score_populated_column(tmp_path, *ONE_HOT_COLUMN, {}, steps=0)
+@pytest.mark.parametrize("arithmetic", ["fixed", "float64"])
+@pytest.mark.parametrize("column", [ONE_HOT_COLUMN, NUMERIC_COLUMN], ids=["one_hot", "numeric"])
+def test_column_without_values_stays_null_in_a_release_of_step_0(tmp_path, column, arithmetic):
+    data = column[0] | {"validation_fraction": 0.3, "split_key": "f0"}
+    options = {"steps": 0, "arithmetic": arithmetic}
+    scores = score_populated_column(tmp_path, data, column[1], {}, **options)
     assert scores == scores[:1] * 3
+    expected, actual = (read_result(tmp_path / x)["validation"] for x in ("first", "second"))
+    assert actual["loss"] == pytest.approx(expected["loss"], abs=1e-4)
 
 
 @pytest.mark.parametrize("schedule_type", ["cosine", "linear"])

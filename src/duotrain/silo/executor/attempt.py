@@ -13,6 +13,7 @@ from typing import NamedTuple
 import numpy as np
 
 from duotrain.commit.fingerprints import SeedFingerprintLog
+from duotrain.data.statistics import clear_columns
 from duotrain.errors import RangeError
 from duotrain.mpc.dealer import DealerEngine
 from duotrain.mpc.engine import Owner
@@ -197,6 +198,8 @@ class ExecutorAttempt:
             chunk = context.data.read_chunk(
                 row_indexes[spans[index]], context.settings.global_offset
             )
+            if command.step == 0:
+                clear_columns(model.job, context.data.activated_columns, chunk.rows)
             key_arrays: list[Words] = []
             owner = get_row_pass(model, command.kind, key_arrays).own_rows(
                 model, context.memory.weights, chunk, command.step, self._terms[Sum.SILO]

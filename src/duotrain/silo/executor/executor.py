@@ -175,7 +175,8 @@ class Executor:
         data.file_digests = command.file_digests
         try:
             mean, std = np.array(command.mean), np.array(command.std)
-            data.open_tables(Statistics(mean, std, command.untrained_columns))
+            untrained, activated = command.untrained_columns, command.activated_columns
+            data.open_tables(Statistics(mean, std, untrained, activated_columns=activated))
         except (DataError, StorageError) as error:
             self._send_event(DataUnavailable(str(error), is_transient_error(error)))
 

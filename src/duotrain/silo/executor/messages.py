@@ -44,6 +44,7 @@ class OpenTables(msgspec.Struct, frozen=True, tag=True):
     std: list[float]
     file_digests: list[bytes]
     untrained_columns: tuple[str, ...] | None = None
+    activated_columns: tuple[str, ...] = ()
 
 
 class Prepare(msgspec.Struct, frozen=True, tag=True):

@@ -93,6 +93,8 @@ class SiloData:
         """One for each file, or none. `read_incumbent_scores` sets it."""
         self.contents: list[TableContent] = []
         """What no other silo's table may have. `scan_files` sets it."""
+        self.activated_columns: tuple[str, ...] = ()
+        """What a validation of step 0 passes to `clear_columns`. `open_tables` sets it."""
         self._signatures: list[TableSignature] = []
         self._files = [(job, path, cache_directory / "training")]
         if validation_path is not None:
@@ -169,6 +171,7 @@ class SiloData:
                     f"{path} changed while this silo was running; restore it and restart"
                 )
         self._tables, self._prefetcher = tables, None
+        self.activated_columns = statistics.activated_columns
 
     def prefetch_steps(self, stream: BatchStream, silo_index: int, step: int, debt: int) -> None:
         """Start reading the rows of the steps after `step`, if the table exceeds the memory."""
