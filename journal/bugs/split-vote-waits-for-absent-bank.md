@@ -23,7 +23,7 @@ A coordinator may have seen the other's majority just before the other gave it u
 | A candidate begins a ballot only if it has received a vote for the other | One that the other's voters cannot reach kept its votes. The other's later ballot now shows it the split |
 | Only a process that has been linked begins a ballot | It passed the model, but two restarted coordinators stayed split. The rule is not needed: a winner that has forgotten its election has lost its later records and plans too |
 
-**Model.** Seven searches have ballots, with three banks, an absent voter, restarts, and old or empty disks. Two of them check that a commit stays reachable, and four mutants fail.
+**Model.** Eight searches have ballots, with three banks, an absent voter, restarts, and old or empty disks. Two of them check that a commit stays reachable, and four mutants fail.
 Two larger searches with both servers' standbys, a coordinator's disk and restored banks passed once, with 184,873 and 609,123 states. One with two link losses, two ballots and an old disk did not end in 120 s.
 
 **Cost.** None in a step, or in an election that ends within 1 s. A further ballot has one fsync at its coordinator and one at each voter.
