@@ -25,7 +25,7 @@ Six of the passing scripts ran again by themselves, because they need an earlier
 | Find | State |
 |---|---|
 | `suspects/foreign_plans_block_final_plan` | The fix ignored another run's plans only if they named their run, so a file of 0.3.0 still stopped a new run. [Repaired](bugs/foreign-plans-block-final-plan.md), and the unchanged script passes |
-| `inputs/categories_merge_and_split` | Two of its nine pairs are refused. [Four still merge](bugs/codes-resemble-one-value.md), and three are cells with two readings |
+| `inputs/categories_merge_and_split` | Two of its nine pairs were refused then, and six are now. [`NA` in a CSV file](bugs/codes-resemble-one-value.md) and [two counts or numbers](bugs/notations-split-in-scoring.md) have the bytes of other ordinary tables |
 | `arithmetic/refusal_names_wrong_layer`, of 6bd944d | Still [a known issue](bugs/range-error-names-two-layers.md): the error names both fused layers |
 
 ## Outdated scripts

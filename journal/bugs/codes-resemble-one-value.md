@@ -5,8 +5,7 @@
 **Found by.** The independent `inputs` test. A [rerun](../rerun-of-the-finds.md) showed that only two of its nine pairs had been [fixed](codes-of-two-banks-merge.md).
 
 **Symptom.** In a hashed column without a `type`, `aB3x` and `Ab3X`, `NA` and null, `CORP\nick` and `CORP\rick`, or `1-6` and `18 months` scored alike without a message:
-0.51 or 0.52, although one code of each pair had only fraud rows and the other none. The find's other three pairs split one value, and are
-[cells with two readings](../../docs/data-files.md#cells-with-two-readings).
+0.51 or 0.52, although one code of each pair had only fraud rows and the other none. The find's other three pairs [split one value](notations-split-in-scoring.md).
 
 **Cause.** Each cell's type is inferred, and these rules exist because exports write one value in those ways.
 
@@ -33,11 +32,15 @@ No cell's category changes, so models, `predict` and ONNX are as before.
 | 500,000 distinct tokens | 3.5 to 4.0 s | 4.2 to 4.6 s |
 
 A bank that submits a guess learns from the refusal whether another bank spells that code differently. The run then ends, and an evaluation compares nothing.
+A server together with the bank that deals for the setup has the buckets' sums, as the [threat model](../../docs/threat-model.md#what-each-party-learns) says.
 
 **What remains.**
 
 - One bank's CSV file with the code `NA` and no null has the bytes of an R export with nulls, which must train beside another bank's empty cells. No rule on those bytes can
-  separate the two, so the find's `NA` pair still merges. Parquet has its own null, so its `NA` is compared.
+  separate the two, so the find's `NA` pair still merges. Parquet has its own null, so its `NA` is compared. With pandas 3.1, the countries `NA` and `DE` gave the bytes
+  `country,fraud\nNA,1\nDE,0\n`, and so did null and `DE` with R's marker as `na_rep`. An attempt that also compared a CSV file's `NA` refused both: the expected
+  failure below passed, and `test_notations_of_different_exports_are_accepted` failed. It was dropped.
+- A spelling of null other than `NA` [counts only with 0.1% of the rows](stray-null-refuses-a-table.md).
 - A spelling that a case conversion gives, like `AB3X`, or that looks like a name, like `abcD`, is taken for the same value.
 - A bucket that holds two categories shows no collision. In 300 trials each, the setup found a single pair between two banks beside 0, 10, 100 and 900 other mixed-case codes
   in 100%, 93%, 50% and 7% of them. Several pairs are found more often, and more buckets would enlarge every bank's setup term.

@@ -36,7 +36,7 @@ The comparison of near misses folds each character by itself. That can differ fr
 | 20,000 distinct Thai names | 0.26 s | 0.49 s | 0.31 s | 0.41 s |
 | A call with one row | 0.3 ms | 0.5 ms | 0.4 ms | 0.9 ms |
 
-A listed column now also marks an unlisted text above 1,000 characters if it has a capital letter or another character to fold.
+That fix [marked long texts](onnx-marks-long-unlisted-text.md) that 0.3.0's graph scored.
 
 **Test.** `test_graph_scores_every_notation_that_predict_scores`, and `test_no_text_gets_another_index_than_in_predict`, which no longer accepts a marked row.
 For the earlier versions, `test_graph_of_an_earlier_release_scores_every_notation` and `test_random_text_never_gets_another_index`, which no longer accepts a marked row either.

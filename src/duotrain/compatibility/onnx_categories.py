@@ -18,8 +18,14 @@ from duotrain.inference.onnx.text import (
     add_match,
     add_replacement,
     add_search,
+    add_selection,
     add_translation,
 )
+
+# None of these folds to only digits, punctuation or padding.
+_LETTERS = r"A-Za-z\x{c0}-\x{167f}\x{3041}-\x{30ff}\x{4e00}-\x{d7a3}"
+_MAX_LETTER_COUNT = 200  # For a much larger pattern, RE2 logs an error at each match.
+_MAX_REMOVED_LETTER_COUNT = len("false")  # Also for "days", or a timestamp's "T" and "UTC".
 
 
 def add_legacy_indexes(
@@ -30,15 +36,19 @@ def add_legacy_indexes(
     specs = job.data.categorical
     encoders = {name: LegacyEncoder(specs[name], job.get_rules()) for name in columns}
     alphabet = {*map(chr, range(128)), *list_spaces(), *PADDING_CHARACTERS}
-    for encoder in encoders.values():
-        for text in *encoder.listed_indexes, *encoder.listed_by_folded_text:
-            alphabet.update(normalize_unicode(text, "NFD"))
+    listed_texts = [
+        normalize_unicode(text, "NFD")
+        for encoder in encoders.values()
+        for text in (*encoder.listed_indexes, *encoder.listed_by_folded_text)
+    ]
+    alphabet.update(*listed_texts)
+    add_listed_texts = partial(_add_listed_texts, alphabet, _create_unlisted_pattern(listed_texts))
     for is_listed in False, True:
         if not (names := [x for x in columns if encoders[x].has_listed_values == is_listed]):
             continue
         vectors, positions = zip(*(add_unique(builder, columns[x]) for x in names), strict=True)
         types = [TensorProto.BOOL] + [TensorProto.STRING] * (3 if is_listed else 1)
-        add_body = partial(_add_listed_texts, alphabet) if is_listed else _add_hashed_texts
+        add_body = add_listed_texts if is_listed else _add_hashed_texts
         parts = add_chunked_map(builder, vectors, types, add_body)
         for name, rows, (is_invalid, *texts) in zip(names, positions, parts, strict=True):
             count = specs[name].category_count
@@ -55,6 +65,17 @@ def add_legacy_indexes(
     return results
 
 
+def _create_unlisted_pattern(listed_texts: Collection[str]) -> str:
+    """Match only texts that no rewrite makes equal to one of `listed_texts`, which are in NFD."""
+    # Each token mark is kept by every rewrite.
+    marks = [mark for mark in "\x02\x03" if not any(mark in text for text in listed_texts)]
+    patterns = [f".*{mark}.*" for mark in marks]
+    letter_count = max(map(len, listed_texts), default=0) + _MAX_REMOVED_LETTER_COUNT + 1
+    if letter_count <= _MAX_LETTER_COUNT:
+        patterns.append(f"(?:[^{_LETTERS}]*[{_LETTERS}]){{{letter_count}}}.*")
+    return f"(?s){'|'.join(patterns)}"
+
+
 def _add_hashed_texts(builder: GraphBuilder, raw_texts: str) -> tuple[str, str]:
     """Return which texts are invalid, and the texts that `encode_cells` hashes."""
     rules, rewriter = builder.model.job.get_rules(), TextRewriter(builder)
@@ -68,7 +89,7 @@ def _add_hashed_texts(builder: GraphBuilder, raw_texts: str) -> tuple[str, str]:
 
 
 def _add_listed_texts(
-    alphabet: Collection[str], builder: GraphBuilder, raw_texts: str
+    alphabet: Collection[str], unlisted_pattern: str, builder: GraphBuilder, raw_texts: str
 ) -> tuple[str, str, str, str]:
     """Return which texts are invalid, their codes, their canonical texts and `_fold_text`.
 
@@ -90,7 +111,9 @@ def _add_listed_texts(
         folded = add_translation(builder, folded, {"true": "1", "false": "0"})
         folded = rewriter.normalize_code(folded)
         folded = rewriter.normalize_value(folded, rules.normalizes_cell_forms)
-    return rewriter.is_skipped, codes, texts, folded
+    skipped_texts = add_selection(builder, rewriter.is_skipped, raw_texts)
+    may_be_listed = builder.add_node("Not", add_match(builder, skipped_texts, unlisted_pattern))
+    return builder.add_node("And", rewriter.is_skipped, may_be_listed), codes, texts, folded
 
 
 def _add_lookup(

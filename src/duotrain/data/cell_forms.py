@@ -19,6 +19,8 @@ CellForm = Literal["date", "compact_date", "duration", "count", "number", "other
 can also be an identifier."""
 ColumnForm = tuple[str, CellForm]
 CELL_FORMS: tuple[CellForm, ...] = get_args(CellForm)
+RefusedForm = CellForm | Literal["amount"]
+"""An amount matches AMOUNT_TEXT. Training counts it as "other", so only scoring refuses it."""
 
 CANONICAL_DATE = re.compile("[0-9]{4}-[0-9]{2}-[0-9]{2}(?: [0-9:.]+)?")
 CANONICAL_NUMBER = re.compile(r"-?[0-9]+(?:\.[0-9]+)?")
@@ -26,6 +28,10 @@ SHORT_NUMBER = re.compile(r"-?[0-9]{1,4}(?:\.[0-9]+)?")
 PLACEHOLDER = re.compile("|0|-1|-?(?:inf|9+)")
 DATE_NOTATION = re.compile(".*(?:[0-9][-/.][0-9]{1,2}[-/.][0-9]|[0-9][Tt][0-9]).*")
 DURATION_NOTATION = re.compile(".*(?::|[Dd][Aa][Yy]).*|-?[Pp].*")
+_CURRENCY_CODES = "aud|brl|cad|chf|cny|czk|dkk|eur|gbp|huf|inr|jpy|mxn|nok|pln|ron|sek|usd"
+_CURRENCY = f"(?:[$\xa3\xa5\u20a0-\u20bf]|{_CURRENCY_CODES}|{_CURRENCY_CODES.upper()})"
+_NUMBER = "-?[0-9]+(?:[.,][0-9]+)*"
+AMOUNT_TEXT = re.compile(f"{_NUMBER} ?{_CURRENCY}|-?{_CURRENCY} ?{_NUMBER}")
 
 _CONFLICTS: tuple[tuple[CellForm, CellForm], ...] = (
     ("date", "count"),
@@ -69,13 +75,13 @@ def list_compared_columns(job: Job) -> list[str]:
 
 def find_conflicts(
     column_forms: Collection[ColumnForm], name: str, is_strict: bool
-) -> dict[CellForm, CellForm]:
+) -> dict[RefusedForm, CellForm]:
     """Map each form that the column must not have to the one of its forms that excludes it.
 
     A column with other cells holds codes or free text, so it may have any form. Training may mix
     dates with years, and compact dates with identifiers. If it did not, scoring must not either.
     With `is_strict`, a column of only dates or only durations takes no cell of another form,
-    because any text may be a further notation.
+    because any text may be a further notation. A column of only numbers then takes no amount.
     """
     forms = {form for column_name, form in column_forms if column_name == name}
     if "other" in forms:
@@ -91,7 +97,12 @@ def find_conflicts(
     if is_strict and (forms <= {"date", "compact_date"} or forms == {"duration"}):
         pairs += [(form, "other") for form in sorted(forms)]
         pairs.append(("compact_date", "duration"))
-    return {refused: form for form, refused in pairs if form in forms}
+    conflicts: dict[RefusedForm, CellForm] = {
+        refused: form for form, refused in pairs if form in forms
+    }
+    if is_strict and (number_forms := forms & {"count", "number"}) and "date" not in forms:
+        conflicts["amount"] = min(number_forms)
+    return conflicts
 
 
 def describe_conflict(trained_form: CellForm) -> str:

@@ -8,7 +8,7 @@ bucket. See journal/bugs/codes-resemble-one-value.md.
 import hashlib
 import re
 from collections.abc import Iterable
-from itertools import accumulate
+from itertools import accumulate, groupby
 from typing import NamedTuple
 
 from duotrain.config.category_folding import fold_text
@@ -57,6 +57,7 @@ BucketEntry = tuple[int, int, int, int]
 
 _NULL_CODES = "na", "none", "nan", "nat"
 _NUMPY_NULLS = "NaN", "NaT"
+_ESCAPE_TEXT = re.compile(r"\\[bfnrtv]")
 _FRACTION_TEXT = re.compile("-?[0-9]+[.,]([0-9]+)")
 _MONTHS_TEXT, _RANGE_TEXT = re.compile("-?[0-9]+ months"), re.compile("-?[0-9]+-[0-9]+")
 _TOKEN_TEXT, _WORD = re.compile(r"[\w+/=.:-]{2,200}"), re.compile("[A-Za-z0-9]+")
@@ -88,7 +89,9 @@ def classify_code(text: str, canonical_text: str) -> CodeCell | None:
     elif _MONTHS_TEXT.fullmatch(canonical_text):
         kind, spelling = _RANGE, "range" if _RANGE_TEXT.fullmatch(folded_text) else ""
     elif "\\" in text and fold_text(text) != fold_text(text, decodes_escapes=True):
-        kind, spelling = _ESCAPE, fold_text(text).replace(r"\r\n", r"\n")
+        # Padding, a further line or another line ending does not make another code.
+        escapes = _ESCAPE_TEXT.findall(folded_text.replace(r"\r\n", r"\n"))
+        kind, spelling = _ESCAPE, "".join(escape for escape, _ in groupby(escapes))
     elif cased_text != canonical_text == folded_text and (words := _list_code_words(cased_text)):
         kind, spelling = _CASE, " ".join(words)
     else:

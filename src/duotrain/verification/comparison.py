@@ -11,7 +11,7 @@ import msgspec
 
 from duotrain.config.job import Job
 from duotrain.config.job_file import get_job_hash
-from duotrain.data.cell_forms import CellForm, find_conflicts
+from duotrain.data.cell_forms import RefusedForm, find_conflicts
 from duotrain.data.preparation.table import scan_table
 from duotrain.data.statistics import ALL_NULL_STD
 from duotrain.errors import DataError, HaltError
@@ -55,7 +55,7 @@ def find_differing_forms(model: Model, replayed: Model) -> tuple[str, ...]:
     """
     is_strict = replayed.job.get_rules().reads_cells_strictly
 
-    def describe_refusals(source: Model, name: str) -> tuple[set[CellForm], bool]:
+    def describe_refusals(source: Model, name: str) -> tuple[set[RefusedForm], bool]:
         forms = source.statistics.column_forms
         return set(find_conflicts(forms, name, is_strict)), (name, "other") in forms
 

@@ -252,3 +252,12 @@ def test_unlisted_text_that_resembles_no_listed_value_is_scored(values, text):
     column = f"values = {values}, embedding_dim = 1"
     compute_indexes, _ = create_category_graph(column, RunRules(5, 3))
     assert compute_indexes([text, str(values[0]), "other"]) == [len(values), 0, len(values)]
+
+
+@pytest.mark.parametrize("version", [1, 2, 3])
+def test_long_or_marked_text_that_cannot_be_a_listed_value_is_scored(version):
+    compute_indexes, spec = create_category_graph(LISTED, rules := RunRules(5, version))
+    texts = ["Mozilla/5.0 (iPhone, like Gecko) " * 40, "Caf\xe9 " * 300, "a. " * 400, "A\x02"]
+    texts += ["\t" + "x" * 2000, "\u041c\u043e" * 600 + "."]
+    assert compute_indexes(texts) == LegacyEncoder(spec, rules).encode_cells(texts)
+    assert compute_indexes(["POS" + "." * 1500, "\t" * 1500 + "POS"]) == [None, None]

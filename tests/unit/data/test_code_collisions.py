@@ -11,15 +11,17 @@ import pyarrow.csv
 import pyarrow.parquet as pq
 import pytest
 
+from duotrain import api
 from duotrain.config.job import CategoricalSpec
 from duotrain.config.run_rules import RunRules
 from duotrain.data.categories import CategoryEncoder
 from duotrain.data.code_collisions import BUCKET_COUNT
 from duotrain.data.profiling.code_sample import CodeSample
 from duotrain.errors import ConfigError, DataError
+from duotrain.model_file import MODEL_FILE_NAME
 from duotrain.mpc.plain import PlainEngine, run_immediately
 from duotrain.training.collision_comparison import compare_buckets, create_collision_term
-from support.cluster_harness import create_table, create_workspace, run_cli
+from support.cluster_harness import create_table, create_workspace, run_cli, write_job
 from support.data_fixtures import create_job, load_rows
 
 HASHED = {"buckets": 4000}
@@ -108,6 +110,7 @@ def test_code_na_in_a_csv_file_differs_from_another_banks_null(tmp_path):
         ["AMZN Mktp US*2K4aB3", "Amzn Mktp Us*2K4Ab3"],
         ["aB3x", " aB3x ", "AB3X", "ab3x"],
         [r"a\nb", r"a\r\nb", r"A\\nB", "a b"],
+        [r"1 High St\nLeeds", r"1 High St \nLeeds", r"1 High St\n\nLeeds\r\n"],
         ["1 year 6 mons", "P1Y6M", "+01-06"],
         ["", "NULL", "N/A", "NaN", "nan", "-", r"\N"],
         ["None", "nan", "NONE"],
@@ -132,6 +135,37 @@ def test_spellings_of_one_value_remain_one_category(tmp_path, texts):
 )
 def test_notations_of_different_exports_are_accepted(tmp_path, cells_by_bank, suffix):
     create_banks(tmp_path, cells_by_bank, suffix=suffix).run_reference()
+
+
+@pytest.mark.parametrize(
+    ("frequent_text", "stray_text"), [("", "None"), ("", "na"), ("NA", ""), ("None", "N/A")]
+)
+def test_stray_spelling_of_null_is_accepted(tmp_path, frequent_text, stray_text):
+    texts = [frequent_text, "web"] * 1000
+    assert count_categories(tmp_path, [*texts, stray_text]) == 2
+    with pytest.raises(DataError, match="may be a code"):
+        count_categories(tmp_path, texts + [stray_text] * 3)
+
+
+def test_single_code_na_beside_null_is_refused(tmp_path):
+    with pytest.raises(DataError, match="may be a code"):
+        count_categories(tmp_path, ["", "DE"] * 1000 + ["NA"])
+
+
+def test_evaluation_accepts_a_collision_and_a_warm_start_gets_its_own_remedy(tmp_path):
+    earlier = create_banks(tmp_path / "earlier", [["aB3x", "web"]])
+    api.train_reference(earlier.job_path, earlier.data_directory, tmp_path / "model")
+    workspace = create_banks(tmp_path / "later", [["aB3x", "Ab3X"] * 25])
+    job = {
+        "data": {"categorical": {"merchant": {"buckets": 8}, "c": HASHED}},
+        "model": {"warm_start": str(tmp_path / "model" / MODEL_FILE_NAME)},
+    }
+    write_job(workspace.job_path, job)
+    with pytest.raises(DataError, match=r"letter case[^=]* export one spelling[^=]*$"):
+        workspace.run_reference()
+    job["data"]["validation_fraction"] = 1
+    write_job(workspace.job_path, job | {"training": {"steps": 0}})
+    assert workspace.run_reference()["validation"]["row_count"] == 50
 
 
 def create_codes(count, length, seed=0):

@@ -151,9 +151,11 @@ class TableScanner:
 
     def _check_codes(self) -> dict[str, list[BucketEntry]]:
         """Refuse a collision within the table, and return what the setup compares."""
+        if self._job.training.is_evaluation:  # It reads the cells as `predict` does.
+            return {}
         entries_by_column = {}
         for name, counter in self._profiler.category_counters.items():
             if codes := counter.code_sample.list_codes():
-                check_collisions(self._path, name, codes)
+                check_collisions(self._path, name, codes, bool(self._job.model.warm_start))
                 entries_by_column[name] = list_bucket_entries(codes, is_parquet_table(self._path))
         return entries_by_column

@@ -163,7 +163,9 @@ def _load_scan(
     cache_path = get_cache_path(path, cache_directory, suffix)
     # MessagePack cannot encode a listed integer above 64 bits.
     date_formats = read_date_formats(job, path)
-    columns = msgspec.json.encode([job.data, date_formats], order="sorted")
+    columns = msgspec.json.encode(
+        [job.data, date_formats, job.training.is_evaluation], order="sorted"
+    )
     key = compute_cache_key(signature, columns, rules, job.model.loss, job.get_output_width())
     with lock_cache_file(cache_path):
         record_s3_copy(path, cache_directory)

@@ -7,6 +7,7 @@ from pathlib import Path
 import mmh3
 import numpy as np
 
+from duotrain.config.category_folding import fold_text
 from duotrain.data.code_collisions import CodeCell, classify_code, find_collision
 from duotrain.errors import DataError
 from duotrain.ring.types import Words
@@ -14,7 +15,13 @@ from duotrain.ring.types import Words
 _MAX_CATEGORY_COUNT = 1000
 # Among more categories, hash collisions are expected, so texts count only with this row share.
 _MIN_ROW_SHARE = 0.01
+# A rarer spelling of null is a stray cell, except for NA, which is also a rare country code.
+_MIN_NULL_ROW_SHARE = 0.001
 _MAX_HASH = 2**31 - 1
+_WARM_START_REMEDY = (
+    "a warm start keeps its model's settings, so export one spelling if they are equal, "
+    "or rename one if they are distinct"
+)
 
 _SampledCell = tuple[int, str, str]
 """The hash of a canonical text, a text that has it, and the canonical text."""
@@ -64,7 +71,14 @@ class CodeSample:
         self._truncate_sample()
         counts = self._sampled_counts
         if self._max_hash == _MAX_HASH:
-            return [code for cell in counts if (code := classify_code(*cell[1:]))]
+            return [
+                code
+                for (_, text, canonical_text), count in counts.items()
+                if canonical_text
+                or count >= _MIN_NULL_ROW_SHARE * self._row_count
+                or fold_text(text, case_sensitive=True) == "NA"
+                if (code := classify_code(text, canonical_text))
+            ]
         # A sample that has null would overstate its share.
         counts = Counter({cell: count for cell, count in counts.items() if cell[2]})
         cells = [cell for cell in counts if classify_code(*cell[1:])]
@@ -88,11 +102,12 @@ class CodeSample:
         )
 
 
-def check_collisions(path: Path, name: str, codes: Sequence[CodeCell]) -> None:
+def check_collisions(path: Path, name: str, codes: Sequence[CodeCell], is_warm_start: bool) -> None:
     """Raise DataError if two of `codes`, the result of `list_codes` for column `name`, collide."""
     if collision := find_collision(codes):
         first, second = collision
+        remedy = _WARM_START_REMEDY if is_warm_start else first.kind.remedy
         raise DataError(
             f"{path}: in column {name!r}, {first.text[:40]!a} and {second.text[:40]!a} would be "
-            f"one category, but are {first.kind.description}; {first.kind.remedy}"
+            f"one category, but are {first.kind.description}; {remedy}"
         )

@@ -13,7 +13,13 @@ from duotrain.config.category_folding import fold_text
 from duotrain.config.category_values import CategoryError
 from duotrain.config.job import CategoricalSpec
 from duotrain.data.categories import CategoryEncoder
-from duotrain.data.cell_forms import CellForm, classify_cell, describe_conflict
+from duotrain.data.cell_forms import (
+    AMOUNT_TEXT,
+    CellForm,
+    RefusedForm,
+    classify_cell,
+    describe_conflict,
+)
 from duotrain.data.features import ColumnLocation
 from duotrain.data.profiling.profiler import CategoryCounter
 from duotrain.data.readers.category_forms import find_rounded_cells
@@ -102,7 +108,7 @@ class CategoryDecoder:
     """Decodes one column of one file. What it finds in a batch goes to that batch's `counter`."""
 
     def __init__(
-        self, spec: CategoricalSpec, conflicts: Mapping[CellForm, CellForm], is_strict: bool
+        self, spec: CategoricalSpec, conflicts: Mapping[RefusedForm, CellForm], is_strict: bool
     ) -> None:
         """`conflicts` is a result of `find_conflicts`."""
         self._conflicts, self._is_strict = conflicts, is_strict
@@ -136,8 +142,11 @@ class CategoryDecoder:
 
         if self._conflicts:
             for position, form in enumerate(classify_cells()):
-                if form and form in self._conflicts:
-                    message = describe_conflict(self._conflicts[form])
+                trained_form = self._conflicts.get(form) if form else None
+                if form == "other" and AMOUNT_TEXT.fullmatch(texts[position]):
+                    trained_form = self._conflicts.get("amount", trained_form)
+                if trained_form:
+                    message = describe_conflict(trained_form)
                     raise _create_cell_error(distinct, position, location, message)
         if counter is not None:
             if self._spec.buckets and not self._spec.type:

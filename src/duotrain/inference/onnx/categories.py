@@ -16,13 +16,14 @@ from duotrain.data.categories import (
     CategoryEncoder,
 )
 from duotrain.data.cell_forms import (
+    AMOUNT_TEXT,
     CANONICAL_DATE,
     CANONICAL_NUMBER,
     DATE_NOTATION,
     DURATION_NOTATION,
     PLACEHOLDER,
     SHORT_NUMBER,
-    CellForm,
+    RefusedForm,
     find_conflicts,
 )
 from duotrain.inference.onnx.builder import GraphBuilder
@@ -106,7 +107,7 @@ def _add_encoding(
     builder: GraphBuilder,
     encoder: CategoryEncoder,
     derived_texts: _Texts,
-    refused_forms: Collection[CellForm],
+    refused_forms: Collection[RefusedForm],
 ) -> tuple[str, str]:
     add_node, spec = builder.add_node, encoder.spec
     stripped_texts, folded_texts, texts, is_unreadable, is_invalid = derived_texts
@@ -132,8 +133,10 @@ def _add_encoding(
     return indexes, add_node("Or", is_invalid, is_ambiguous)
 
 
-def _add_form_test(builder: GraphBuilder, form: CellForm, folded_texts: str, texts: str) -> str:
+def _add_form_test(builder: GraphBuilder, form: RefusedForm, folded_texts: str, texts: str) -> str:
     """Return whether `classify_cell` gives `form`. `texts` are canonical."""
+    if form == "amount":
+        return add_match(builder, texts, AMOUNT_TEXT.pattern)
     if form == "other":
         patterns = CANONICAL_NUMBER, CANONICAL_DATE, PLACEHOLDER
         return _add_conjunction(builder, *((texts, pattern, False) for pattern in patterns))
