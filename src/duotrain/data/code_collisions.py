@@ -61,10 +61,10 @@ _ESCAPE_TEXT = re.compile(r"\\[bfnrtv]")
 _FRACTION_TEXT = re.compile("-?[0-9]+[.,]([0-9]+)")
 _MONTHS_TEXT, _RANGE_TEXT = re.compile("-?[0-9]+ months"), re.compile("-?[0-9]+-[0-9]+")
 _TOKEN_TEXT, _WORD = re.compile(r"[\w+/=.:-]{2,200}"), re.compile("[A-Za-z0-9]+")
-# Upper, lower or capitalized, as an export converts it; or a name like iPhone12, eBay or PayPal.
+# Upper, lower or capitalized, as an export converts it; or a name like macOS14, eBay or PayPal.
 _NAME_WORD = re.compile(
     "[A-Z0-9]+|[0-9]*[A-Z]?[a-z0-9]*|.*[A-Za-z][a-z]{3}.*"
-    "|[A-Za-z]*(?:[A-Za-z][a-z]{2}|[A-Z]{3})[A-Za-z]*"
+    "|[A-Za-z]*(?:[A-Za-z][a-z]{2}|[A-Z]{3})[A-Za-z]*[0-9]*"
 )
 
 

@@ -105,6 +105,7 @@ def test_code_na_in_a_csv_file_differs_from_another_banks_null(tmp_path):
         ["PayPal", "payPal", "Paypal", "PAYPAL"],
         ["eBay", "EBay", "eBAY"],
         ["iPhone12", "IPhone12", "iphone12"],
+        ["macOS14", "MacOS14", "MacOs14"],
         ["iOS", "IOS", "Ios", "ios"],
         ["Eni-SpA", "ENI-SpA", "ENI-SPA"],
         ["AMZN Mktp US*2K4aB3", "Amzn Mktp Us*2K4Ab3"],
