@@ -1,9 +1,9 @@
 """The rules on what a bank's private runs disclose together. Its approvals are the only record.
 
 Two private runs are *related* if a submitter can choose them so that their results differ by a few
-rows. That takes equal or nearly equal initial weights: those of one seed, of one starting model, or
-of a model that another run has barely moved. The last case covers every warm start on the dataset
-of another private run.
+rows. The rules cover equal or nearly equal initial weights: those of one seed, of one starting
+model, or of a model that another run has barely moved. The last case covers every warm start on the
+dataset of another private run. journal/bugs/runs-with-different-seeds-subtract.md has an open case.
 """
 
 from collections import defaultdict

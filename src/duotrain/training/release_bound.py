@@ -17,6 +17,7 @@ from duotrain.config.job import (
     Job,
     LinearSpec,
     ReluSpec,
+    SgdSpec,
     TrainingSpec,
     iterate_layer_list,
 )
@@ -32,6 +33,8 @@ MIN_CLASS_ROW_COUNT = 250
 MAX_ROW_UPDATE = 0.25
 """Above it, one row can replace a hidden unit's weights, whatever the number of rows."""
 
+_MAX_SGD_DEPTH = 2
+"""Linear layers before a ReLU. See journal/bugs/deep-unit-shows-row.md."""
 _ROWS_PER_INPUT = 4
 _SEGMENT_COUNT = 512
 _STEP_RESOLUTION = 16
@@ -120,11 +123,17 @@ def _find_inactive_unit_cause(job: Job) -> str | None:
 
     A unit's change sums only the rows that activate it, so no count of the job's rows bounds it.
     With random weights and centered inputs, a unit starts active for about half of the rows.
+    Each further layer adds an offset, and SGD's update is proportional to the unit's inputs.
     """
-    if not any(isinstance(spec, ReluSpec) for spec in job.model.server):
+    indexes = [index for index, spec in enumerate(job.model.server) if isinstance(spec, ReluSpec)]
+    if not indexes:
         return None
     if job.model.warm_start is not None:
         return "model.warm_start"
+    layers = *(spec for _, spec, _ in job.iterate_silo_layers()), *job.model.server[: indexes[-1]]
+    depth = sum(isinstance(spec, LinearSpec) for spec in layers)
+    if depth > _MAX_SGD_DEPTH and isinstance(job.training.optimizer, SgdSpec):
+        return f"sgd instead of adamw and {depth} linear layers before a relu"
     return "data.standardize = false" if job.data.numeric and not job.data.standardize else None
 
 

@@ -45,6 +45,23 @@ def test_related_warm_start_waits_for_the_operator(files, store, first, second, 
     assert not any(map(approver.find_disclosure_conflict, store.index.list_runs()))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="different seeds count as unrelated")
+def test_run_with_another_seed_and_one_more_step_waits_for_the_operator(files, store):
+    approver = Approver(files.load_settings(ALPHA), store)
+    job = (
+        "seed = {}\n"
+        "data = {{ label = 'y', numeric = ['x'] }}\n"
+        "model.server = [{{ type = 'linear', out_features = 1 }}]\n"
+        "model.loss = {{ type = 'mse', target_std = 0.000125 }}\n"
+        "training = {{ steps = {}, batch_size = 100, optimizer = {{ type = 'sgd', lr = 2e-8 }} }}"
+    )
+    for seed, step_count in (1, 1000), (2, 1001):
+        text = job.format(seed, step_count)
+        run_id = submit_private_run(files, store, approver, seed, job=text, dataset="january")
+        reason = approver._decide_by_policy(store.index.find_run(run_id))
+    assert reason
+
+
 def test_run_that_is_related_to_two_unrelated_runs_stays_approved(files, store):
     approver = Approver(files.load_settings(ALPHA), store)
     for arguments in (1, "january"), (1, "february"), (2, "january", FIRST_MODEL):

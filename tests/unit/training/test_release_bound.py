@@ -4,6 +4,7 @@ import msgspec
 import numpy as np
 import pytest
 
+from duotrain.config.job import Job
 from duotrain.config.job_file import parse_job
 from duotrain.config.run_rules import RunRules
 from duotrain.config.run_table import RunTable
@@ -13,6 +14,7 @@ from duotrain.data.synthetic.profiles import PROFILES, format_job
 from duotrain.data.weight_totals import WeightTotals
 from duotrain.errors import ConfigError
 from duotrain.mpc.plain import PlainEngine, run_immediately
+from duotrain.nn.float_model import FloatModel
 from duotrain.nn.optimizers.silo import SiloOptimizer
 from duotrain.protocol.failures import RunHalted
 from duotrain.protocol.release_policy import (
@@ -128,6 +130,48 @@ def test_units_that_may_start_inactive_need_consent(hidden_widths):
     for setting, job in jobs.items():
         assert (setting in (describe_shortfall(job, 1000, ROW_COUNT) or "")) == bool(hidden_widths)
         assert describe_shortfall(job, 0, ROW_COUNT) is None
+
+
+LINEAR, RELU = {"type": "linear", "out_features": 8}, {"type": "relu"}
+
+
+@pytest.mark.parametrize(
+    ("silo", "server", "is_refused"),
+    [
+        ([], [LINEAR] * 3, False),
+        ([], [LINEAR, RELU] * 2 + [LINEAR], False),
+        ([LINEAR, RELU] * 3, [], False),
+        ([], [LINEAR, RELU] * 3, True),
+        ([], [LINEAR] * 3 + [RELU], True),
+        ([LINEAR, RELU] * 2, [LINEAR, RELU], True),
+    ],
+)
+def test_relu_after_three_layers_needs_consent_with_sgd(silo, server, is_refused):
+    for optimizer in "sgd", "adamw":
+        table = msgspec.to_builtins(create_job(optimizer={"type": optimizer}))
+        server_layers = [*server, LINEAR | {"out_features": 1}]
+        table["model"] = {"silo": silo, "server": server_layers, "freeze_silo": bool(silo)}
+        model = SplitModel(msgspec.convert(table, Job))
+        if is_refused and optimizer == "sgd":
+            with pytest.raises(ConfigError, match=r"sgd instead of adamw.*gradient-sharing"):
+                check_gradient_sharing(model, False)
+        else:
+            check_gradient_sharing(model, False)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no rule counts a unit's active rows")
+def test_later_unit_that_one_row_activates_needs_consent():
+    """The clipped gradients are below eps, so each update is proportional to its gradient."""
+    optimizer = {"type": "adamw", "lr": 1e-5, "eps": 1e-6}
+    job = create_job(16, (64, 64, 64, 256), optimizer=optimizer, max_grad_norm=1e-3)
+    layout = FloatModel(job).layout
+    tensors = layout.to_tensors(layout.create_initial_weights(job.seed))
+    active_counts = np.zeros(256, int)
+    for values in np.random.default_rng(0).normal(size=(10, ROW_COUNT // 10, 16)):
+        for name in "server.0", "server.2", "server.4", "server.6":
+            values = np.maximum(values @ tensors[f"{name}.weight"].T + tensors[f"{name}.bias"], 0)
+        active_counts += (values > 0).sum(axis=0)
+    assert 1 not in active_counts or describe_shortfall(job, 1000, ROW_COUNT)
 
 
 def create_warmup_job(weight_decay, warmup_steps, **validation):
