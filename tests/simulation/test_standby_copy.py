@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from duotrain.commit.record import encode_record, hash_encoded_record
 from duotrain.commit.replication.copier import ChainWriter
 from duotrain.coordinator.final_plan import FINAL_PLAN_FILE_NAME
+from duotrain.coordinator.standby import log_sender
 from duotrain.coordinator.standby.log_follower import LogFollower
 from duotrain.coordinator.standby.log_sender import LogSender
 from duotrain.errors import DiskFullError
@@ -149,6 +150,26 @@ def test_standby_removes_the_payloads_of_aborted_attempts():
         run.run_for(0.5)
         for name in SERVER_NAMES:
             assert count_payloads(f"{name}.1") <= count_payloads(name) + 3
+
+
+def test_standby_fetches_the_payloads_that_a_full_send_queue_omits(monkeypatch):
+    import_payload, imported_digests = ChainWriter.import_payload, []
+
+    def record_import(writer, digest, payload):
+        imported_digests.append(digest)
+        return import_payload(writer, digest, payload)
+
+    with start_run(step_count=20, standby_names=("helper",)) as run:
+        run.wait_for_standbys("helper.1")
+        monkeypatch.setattr(log_sender, "MAX_QUEUED_BYTES", -1)
+        run.advance_by(1)
+        with mock.patch.object(ChainWriter, "import_payload", record_import):
+            run.advance_by(5)
+        assert len(imported_digests) >= 3
+        assert not [line for line in run.world.trace if "lose_replica" in line]
+        assert is_complete(run, "helper.1")
+        run.lose_node("helper")
+        run.check_models()
 
 
 def test_failed_check_at_the_lower_ranked_coordinator_ends_the_run():
