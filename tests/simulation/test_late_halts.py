@@ -3,8 +3,10 @@
 import pytest
 
 from duotrain.protocol.messages import FailedCheck, SiloHello
+from simulation.disk_image import DiskImage
 from simulation.scenario import SERVER_NAMES
 from simulation.standby_runs import start_run
+from simulation.test_standby_copy import damage_disk
 
 REASON = "a weight is too large"
 
@@ -72,3 +74,25 @@ def test_halt_outlasts_the_loss_of_the_link_to_the_standby(server_name):
         run.run_for(2)
         heal_links()
         wait_for_exits(run, errors)
+
+
+@pytest.mark.parametrize("standby_names", [(), SERVER_NAMES], ids=len)
+@pytest.mark.parametrize("server_name", SERVER_NAMES)
+def test_every_node_gets_the_halt_for_a_payload_that_neither_server_has(server_name, standby_names):
+    """The coordinators of server_name have a corrupt copy, and the others an empty disk."""
+    with start_run(standby_names=standby_names) as run:
+        begin_training(run)
+        run.lose_node("helper/worker-0", "pause")
+        run.expect_stall(0.5)
+        errors, run.observe_failover = run.record_exits(), lambda failover: None
+        for node in run.world.coordinators:
+            run.lose_node(node.name, "kill")
+            if node.party_name == server_name:
+                damage_disk(run, node.name, "setup payload")
+            else:
+                node.image = DiskImage()
+        for name in "helper/worker-0", *(node.name for node in run.world.coordinators):
+            run.restart_node(name)
+        run.run_for(30, lambda: errors.keys() == run.nodes.keys())
+        expected = "Neither server has an intact copy of payload"
+        assert {name for name, error in errors.items() if expected in error} == run.nodes.keys()

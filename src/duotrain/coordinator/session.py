@@ -7,6 +7,7 @@ import asyncio
 import functools
 from typing import Any, cast
 
+from duotrain.commit.errors import LostDataError
 from duotrain.commit.ledger import Ledger
 from duotrain.commit.record import get_setup_version
 from duotrain.commit.replication.messages import LEDGER_MESSAGE_TYPES, ChainCommit, LedgerMessage
@@ -82,6 +83,8 @@ class PeerSession:
         try:
             ends = replication.wait_for_failure(), connection.wait_closed()
             await run_first(self._halt, self._run_attempts(replication), *ends)
+        except LostDataError as error:
+            raise RunHalted(str(error)) from None
         finally:
             replication.close()
 

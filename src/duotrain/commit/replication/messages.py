@@ -101,6 +101,8 @@ class ChainFailure(_Message, frozen=True):
 
     reason: PrintableText
     is_halt: bool
+    is_data_lost: bool = False
+    """The halt is a LostDataError, which the receiver passes on to its clients."""
 
     def __post_init__(self) -> None:
         escape_reason(self)

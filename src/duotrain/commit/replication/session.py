@@ -6,7 +6,7 @@ from collections.abc import Awaitable, Callable
 from functools import partial
 from typing import Any
 
-from duotrain.commit.errors import SessionError
+from duotrain.commit.errors import LostDataError, SessionError
 from duotrain.commit.persistence.payload_store import RecoveryCallback
 from duotrain.commit.persistence.store import Store
 from duotrain.commit.replication.commit_io import (
@@ -90,7 +90,8 @@ class Session:
             return
         match message:
             case ChainFailure(reason, is_halt=True):
-                self._end_session(HaltError(quote_claim("the other server", reason)))
+                error_type = LostDataError if message.is_data_lost else HaltError
+                self._end_session(error_type(quote_claim("the other server", reason)))
             case ChainFailure(reason):
                 self._end_session(SessionError(f"The other server ended the session: {reason}"))
             case ChainTag():
@@ -117,7 +118,8 @@ class Session:
         """End the session with `error` and tell the peer."""
         if self._error is None:
             reason = str(error) if isinstance(error, DuotrainError) else type(error).__name__
-            self._send(ChainFailure(reason, isinstance(error, HaltError)))
+            is_halt, is_data_lost = isinstance(error, HaltError), isinstance(error, LostDataError)
+            self._send(ChainFailure(reason, is_halt, is_data_lost))
             self._end_session(error)
 
     def check_open(self) -> None:
