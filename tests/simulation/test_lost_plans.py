@@ -1,6 +1,7 @@
 """A step's plans under `defer`, when both servers lose them."""
 
 import msgspec
+import numpy as np
 import pytest
 
 from duotrain.coordinator.final_plan import FINAL_PLAN_FILE_NAME
@@ -57,6 +58,27 @@ def test_plan_that_only_the_helper_has_stored_does_not_follow_a_lost_final_plan(
 
     monkeypatch.setattr(PlanHistory, "admit_plan", record_layout)
     lose_final_plan(has_bank_restarts=True, edit_disks=store_deferred_plan)
+
+
+@pytest.mark.parametrize("name", SERVER_NAMES)
+@pytest.mark.parametrize("setup_hash", [None, bytes(32)], ids=["0.3.0", "other-hash"])
+def test_final_plan_of_another_run_does_not_block_the_open_step(monkeypatch, name, setup_hash):
+    """The job allows that plan, but the banks have unmasked the sum of another one."""
+    admit_plan, layouts = PlanHistory.admit_plan, []
+
+    def record_layout(history, layout, *arguments):
+        layouts.append(layout)
+        return admit_plan(history, layout, *arguments)
+
+    def store_foreign_plan(run):
+        counts = PlanHistory().choose_plan(layouts[0], run.step + 1, [], [0])
+        assert not counts[0]
+        words = np.array([run.step + 1, *[0] * len(counts), *counts], "<i8")
+        content = add_checksum(words.tobytes(), setup_hash)
+        run.nodes[name].image.write_file(FINAL_PLAN_FILE_NAME, content)
+
+    monkeypatch.setattr(PlanHistory, "admit_plan", record_layout)
+    lose_final_plan(has_bank_restarts=False, edit_disks=store_foreign_plan)
 
 
 def test_restarted_banks_keep_a_deferred_final_plan_after_the_late_bank_returns():

@@ -12,7 +12,9 @@ from pathlib import Path
 
 import numpy as np
 
-from duotrain.commit.pending_writes import PendingWrites
+from duotrain.commit.ledger import Ledger
+from duotrain.commit.record import get_setup_version
+from duotrain.config.run_rules import RunRules
 from duotrain.errors import CorruptFileError, DiskFullError, HaltError
 from duotrain.protocol.messages import Attempt, FinalPlan
 from duotrain.ring.types import WORD_BYTES
@@ -25,27 +27,29 @@ FINAL_PLAN_FILE_NAME = "final-plan.v1"
 
 
 class FinalPlanStore:
-    """A write overwrites the file in place. The plan that it replaces has committed."""
+    """A write overwrites the file in place. The plan that it replaces has committed.
 
-    def __init__(self, state_directory: Path, silo_count: int, writes: PendingWrites) -> None:
-        self.plan: FinalPlan | None = None
+    The setup record's hash is the key of the file's checksum, so another run's file is ignored.
+    """
+
+    def __init__(self, state_directory: Path, silo_count: int, ledger: Ledger) -> None:
         self.replicate_plan: Callable[[], Awaitable[None]] = lambda: asyncio.sleep(0)
         """Returns once no standby could take over without `stored_plan`."""
         self._file = StateFile(state_directory / FINAL_PLAN_FILE_NAME, bytes)
         self._silo_count = silo_count
-        self._writes = writes
+        self._writes = ledger.writes
+        self._get_setup_hash = ledger.create_reader().get_setup_hash
         self._pool = create_thread_pool(1, "final-plan")
-        with contextlib.suppress(CorruptFileError):
-            content = self._file.read_value() or b""
-            if len(content) == WORD_BYTES * (1 + 2 * silo_count):
-                step, *words = np.frombuffer(content, "<i8").tolist()
-                debts, row_counts = words[:silo_count], words[silo_count:]
-                self.plan = FinalPlan(step, debts if any(debts) else [], row_counts)
+        self.plan: FinalPlan | None = None
+        if (setup := ledger.get_latest("setup")) is not None:
+            self.plan = self._read_plan(self._get_setup_hash())
+            if not RunRules(get_setup_version(setup)).has_tagged_plans:
+                self.plan = self.plan or self._read_plan(None)  # Release 0.3.0 used no key.
         self.stored_plan = self.plan
         """Unlike `plan`, this is never one that only another party has named."""
 
     def find_counts(self, layout: RunLayout, step: int, debts: Sequence[int]) -> list[int] | None:
-        """Return the step's final row counts. Those that the job forbids are another run's."""
+        """Return the step's final row counts, unless the job forbids them."""
         if self.plan is None or (self.plan.step, self.plan.debts) != (step, list(debts)):
             return None
         try:
@@ -57,6 +61,7 @@ class FinalPlanStore:
     def store_plan(self, plan: FinalPlan) -> asyncio.Future[bool]:
         """The plan is final from this call on. The result is False if the disk is full."""
         self.plan = self.stored_plan = plan
+        self._file.checksum_key = self._get_setup_hash() or None
         return self._writes.submit(self._pool, functools.partial(self._write_plan, plan))
 
     async def store_deferred_plan(self, plans: PlanHistory, attempt: Attempt) -> None:
@@ -67,6 +72,16 @@ class FinalPlanStore:
     async def wait_for_writes(self) -> None:
         """A session must not read deferred plans that the previous one is still making durable."""
         await self._writes.submit(self._pool, lambda: None)
+
+    def _read_plan(self, checksum_key: bytes | None) -> FinalPlan | None:
+        self._file.checksum_key, silo_count = checksum_key, self._silo_count
+        with contextlib.suppress(CorruptFileError):
+            content = self._file.read_value() or b""
+            if len(content) == WORD_BYTES * (1 + 2 * silo_count):
+                step, *words = np.frombuffer(content, "<i8").tolist()
+                debts, row_counts = words[:silo_count], words[silo_count:]
+                return FinalPlan(step, debts if any(debts) else [], row_counts)
+        return None
 
     def _write_plan(self, plan: FinalPlan) -> bool:
         words = [plan.step, *(plan.debts or [0] * self._silo_count), *plan.row_counts]

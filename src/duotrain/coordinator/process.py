@@ -93,9 +93,7 @@ async def _run_on_ledger(options: NodeOptions, server_index: int, monitor: Monit
         limit_reported_step(monitor, ledger)
         async with open_endpoint(options, monitor) as endpoint:
             endpoint.has_run_begun = lambda: ledger.record_count > 0
-            final_plan = FinalPlanStore(
-                state_directory, len(options.consortium.silos), ledger.writes
-            )
+            final_plan = FinalPlanStore(state_directory, len(options.consortium.silos), ledger)
             files = MetricsStore(state_directory), final_plan, SeedFingerprintLog(state_directory)
             has_standby = options.consortium.servers[server_index].standby is not None
             finder = CoordinatorFinder(endpoint, options.consortium.helper, needs_roles=has_standby)

@@ -22,15 +22,15 @@ _CHECKSUM_BYTES = blake3.digest_size
 _NAME_PATTERNS = "*.v1", "*.v1.[0-9]*", "module-fingerprint", "validation*.jsonl"
 
 
-def add_checksum(content: bytes) -> bytes:
-    return blake3(content).digest() + content
+def add_checksum(content: bytes, key: bytes | None = None) -> bytes:
+    return blake3(content, key=key).digest() + content
 
 
-def remove_checksum(checked_content: bytes) -> memoryview:
-    """Return the content that `add_checksum` was given, or nothing if it is corrupt."""
+def remove_checksum(checked_content: bytes, key: bytes | None = None) -> memoryview:
+    """Return the content that `add_checksum` was given with `key`, or nothing if it is corrupt."""
     data = memoryview(checked_content)
     checksum, content = data[:_CHECKSUM_BYTES], data[_CHECKSUM_BYTES:]
-    return content if blake3(content).digest() == checksum else data[:0]
+    return content if blake3(content, key=key).digest() == checksum else data[:0]
 
 
 def sync_state_files(state_directory: Path) -> None:
@@ -50,6 +50,8 @@ class StateFile(Generic[Value]):
 
     def __init__(self, path: Path, value_type: type[Value], mode: int = PRIVATE_MODE) -> None:
         self.path = path
+        self.checksum_key: bytes | None = None
+        """The 32-byte key of the hash. A file that was written with another key is corrupt."""
         self._value_type = value_type
         self._mode = mode
         self._has_durable_entry = False
@@ -58,7 +60,7 @@ class StateFile(Generic[Value]):
         """Return the value, which `sync_state_files` has made durable. This calls no fsync."""
         with translate_os_errors(self.path):
             try:
-                content = remove_checksum(self.path.read_bytes())
+                content = remove_checksum(self.path.read_bytes(), self.checksum_key)
             except (FileNotFoundError, NotADirectoryError):
                 return None
         if content and self._value_type is bytes:
@@ -118,8 +120,9 @@ class StateFile(Generic[Value]):
 
     def _encode_value(self, value: Value) -> bytes | bytearray:
         if isinstance(value, bytes):
-            return add_checksum(value)
+            return add_checksum(value, self.checksum_key)
         encoded = bytearray(_CHECKSUM_BYTES)  # `add_checksum` would copy a large snapshot.
         msgspec.msgpack.Encoder().encode_into(value, encoded, _CHECKSUM_BYTES)
-        encoded[:_CHECKSUM_BYTES] = blake3(memoryview(encoded)[_CHECKSUM_BYTES:]).digest()
+        checksum = blake3(memoryview(encoded)[_CHECKSUM_BYTES:], key=self.checksum_key).digest()
+        encoded[:_CHECKSUM_BYTES] = checksum
         return encoded

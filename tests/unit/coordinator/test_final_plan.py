@@ -4,6 +4,7 @@ import os
 from unittest import mock
 
 import msgspec
+import numpy as np
 import pytest
 
 from duotrain.commit.pending_writes import PendingWrites
@@ -26,6 +27,13 @@ LAYOUT = RunLayout(JOB, [4000, 3000, 2000, 2000, 1000])
 COUNTS = PlanHistory().choose_plan(LAYOUT, 7, [], {4})
 
 
+def open_store(directory, silo_count=5, writes=None, setup_hash=bytes(32), setup_version=7):
+    ledger = mock.Mock(writes=writes or PendingWrites())
+    ledger.create_reader().get_setup_hash.return_value = setup_hash
+    ledger.get_latest.return_value = mock.Mock(setup_version=setup_version)
+    return FinalPlanStore(directory, silo_count, ledger)
+
+
 def store_plan(store, plan):
     async def write_plan():
         return await store.store_plan(plan)
@@ -34,27 +42,42 @@ def store_plan(store, plan):
 
 
 def test_plan_survives_a_restart_and_applies_only_to_its_step_and_debts(tmp_path):
-    assert store_plan(
-        FinalPlanStore(tmp_path, 9, PendingWrites()), FinalPlan(7, [], [1] * 9)
-    )  # Another run's.
-    assert store_plan(FinalPlanStore(tmp_path, 5, PendingWrites()), FinalPlan(7, [], COUNTS))
-    store = FinalPlanStore(tmp_path, 5, PendingWrites())
+    assert store_plan(open_store(tmp_path, 9), FinalPlan(7, [], [1] * 9))  # Another run's.
+    assert store_plan(open_store(tmp_path), FinalPlan(7, [], COUNTS))
+    store = open_store(tmp_path)
     assert store.find_counts(LAYOUT, 7, []) == COUNTS
     assert store.find_counts(LAYOUT, 8, []) is None
     assert store.find_counts(LAYOUT, 7, [1, -1, 0, 0, 0]) is None
 
 
 def test_torn_file_and_a_plan_that_the_job_forbids_are_ignored(tmp_path):
-    store = FinalPlanStore(tmp_path, 5, PendingWrites())
+    store = open_store(tmp_path)
     assert store_plan(store, FinalPlan(7, [], [256, 0, 0, 0, 0]))
     assert store.find_counts(LAYOUT, 7, []) is None
     os.truncate(tmp_path / FINAL_PLAN_FILE_NAME, 50)
-    assert FinalPlanStore(tmp_path, 5, PendingWrites()).plan is None
+    assert open_store(tmp_path).plan is None
+
+
+@pytest.mark.parametrize("setup_version", [6, 7])
+def test_final_plan_counts_only_with_its_setup_hash(tmp_path, setup_version):
+    assert store_plan(open_store(tmp_path), plan := FinalPlan(7, [], COUNTS))
+    assert open_store(tmp_path, setup_version=setup_version).stored_plan == plan
+    assert open_store(tmp_path, setup_hash=b"1" * 32, setup_version=setup_version).plan is None
+
+
+@pytest.mark.parametrize(("setup_version", "expected_counts"), [(6, COUNTS), (7, None)])
+def test_final_plan_without_a_key_counts_only_in_an_earlier_releases_run(
+    tmp_path, setup_version, expected_counts
+):
+    content = np.array([7, *[0] * 5, *COUNTS], "<i8").tobytes()
+    StateFile(tmp_path / FINAL_PLAN_FILE_NAME, bytes).replace_value(content)  # As 0.3.0 did.
+    store = open_store(tmp_path, setup_version=setup_version)
+    assert store.find_counts(LAYOUT, 7, []) == expected_counts
 
 
 def test_full_disk_reports_that_the_plan_is_not_durable(tmp_path, monkeypatch):
     monkeypatch.setattr(os, "pwrite", mock.Mock(side_effect=OSError(errno.ENOSPC, "")))
-    assert not store_plan(FinalPlanStore(tmp_path, 5, PendingWrites()), FinalPlan(7, [], COUNTS))
+    assert not store_plan(open_store(tmp_path), FinalPlan(7, [], COUNTS))
 
 
 def test_running_write_counts_as_pending_so_that_a_blocked_disk_causes_a_takeover(
@@ -62,7 +85,7 @@ def test_running_write_counts_as_pending_so_that_a_blocked_disk_causes_a_takeove
 ):
     writes, ages = PendingWrites(), []
     monkeypatch.setattr(os, "fdatasync", lambda _: ages.append(writes.get_oldest_seconds()))
-    assert store_plan(FinalPlanStore(tmp_path, 5, writes), FinalPlan(7, [], COUNTS))
+    assert store_plan(open_store(tmp_path, writes=writes), FinalPlan(7, [], COUNTS))
     assert ages[0] > 0 == writes.get_oldest_seconds()
 
 

@@ -42,7 +42,7 @@ def test_orchestrator_reconnects_if_the_connection_closes_right_after_the_greeti
                 options.create_model(),
                 (
                     MetricsStore(directory),
-                    FinalPlanStore(directory, 1, ledger.writes),
+                    FinalPlanStore(directory, 1, ledger),
                     SeedFingerprintLog(directory),
                 ),
             )
