@@ -109,6 +109,7 @@ time, and [docs/](../docs) describes the product. [bugs/](bugs) has one entry pe
 - [A lost SYN, and the first step after a restart](first-step.md)
 - [Membership of workers and links](membership.md)
 - [Standby coordinators](standby-coordinators.md)
+- [Further cases of the finds on confirmed steps and standbys](standby-elsewhere.md)
 - [The election's rules, when the voters can lose their disks](election-rules.md)
 - [The time of a takeover](takeover-time.md)
 - [Deciding that a bank is late](slow-banks.md)

@@ -336,3 +336,25 @@ def test_standby_of_a_coordinator_that_has_yet_to_copy_the_chain_is_not_reported
         run.wait_until(lambda: run.get_status("helper.1").state == "standby")
         run.lose_node("helper")
         run.advance_by(3)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the copy equals a replaced machine")
+def test_second_copy_of_a_standby_confirms_no_loss_of_records_that_the_first_has():
+    with start_run(standby_names=("helper",)) as run:
+        run.advance_by(3)
+        run.wait_for_standbys("helper.1")
+        errors, run.observe_failover = run.record_exits(), lambda failover: None
+        heal_links = run.lose_node("helper", "isolation")
+        run.advance_by(5)
+        world, consortium = run.world, run.world.consortium
+        helper = replace(consortium.helper, standby=consortium.helper.standby._replace(host="copy"))
+        world.consortium = replace(consortium, helper=helper)
+        run.nodes["copy"] = Node("copy", "helper", 1, replica_index=1)
+        world.start_node(run.nodes["copy"])
+        run.run_for(3)
+        world.consortium = consortium
+        run.lose_node("helper.1", "kill")
+        run.replace_disk("orchestrator", DiskImage())
+        heal_links()
+        run.run_for(15, lambda: errors)
+        assert not [error for error in errors.values() if "duotrain rewind" in error]
