@@ -22,15 +22,19 @@ _CHECKSUM_BYTES = blake3.digest_size
 _NAME_PATTERNS = "*.v1", "*.v1.[0-9]*", "module-fingerprint", "validation*.jsonl"
 
 
+def _compute_checksum(content: bytes | memoryview, key: bytes | None) -> bytes:
+    return (blake3(content) if key is None else blake3(content, key=key)).digest()
+
+
 def add_checksum(content: bytes, key: bytes | None = None) -> bytes:
-    return blake3(content, key=key).digest() + content
+    return _compute_checksum(content, key) + content
 
 
 def remove_checksum(checked_content: bytes, key: bytes | None = None) -> memoryview:
     """Return the content that `add_checksum` was given with `key`, or nothing if it is corrupt."""
     data = memoryview(checked_content)
     checksum, content = data[:_CHECKSUM_BYTES], data[_CHECKSUM_BYTES:]
-    return content if blake3(content, key=key).digest() == checksum else data[:0]
+    return content if _compute_checksum(content, key) == checksum else data[:0]
 
 
 def sync_state_files(state_directory: Path) -> None:
@@ -123,6 +127,6 @@ class StateFile(Generic[Value]):
             return add_checksum(value, self.checksum_key)
         encoded = bytearray(_CHECKSUM_BYTES)  # `add_checksum` would copy a large snapshot.
         msgspec.msgpack.Encoder().encode_into(value, encoded, _CHECKSUM_BYTES)
-        checksum = blake3(memoryview(encoded)[_CHECKSUM_BYTES:], key=self.checksum_key).digest()
+        checksum = _compute_checksum(memoryview(encoded)[_CHECKSUM_BYTES:], self.checksum_key)
         encoded[:_CHECKSUM_BYTES] = checksum
         return encoded
