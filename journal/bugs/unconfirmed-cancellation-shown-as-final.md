@@ -1,6 +1,6 @@
 # `runs` showed an unconfirmed cancellation like a confirmed one
 
-**Status.** The display is fixed. The release itself is not prevented.
+**Status.** The display is fixed. The release is an open bug if only the servers' agents are down, and a limit if the cancelling machine is cut off.
 
 **Found by.** A lead of the independent test of the agents' fixes, before 0.4.0.
 
@@ -14,8 +14,9 @@ of its party's stops until it has synchronized. The second text now says that th
 
 **What remains.** The other replica can still release the model, and `cancel` then has status 2. If the cancelling machine is cut off, no fix exists: for every other node, that
 is the same as its loss, after which the run must finish on the other replica. If only the servers' agents are down, the silo could carry the cancellation to the
-coordinators. That needs a new durable, replicated halt in the nodes' protocol, and was not tried.
+coordinators. That needs a new durable, replicated halt in the nodes' protocol, and was not tried, so it is an open bug.
 
 **Cost.** None.
 
 **Test.** `test_unconfirmed_cancellation_is_shown_until_it_stops_the_other_replica`, `test_cancellation_that_no_server_confirms_is_an_error`.
+`test_cancellation_stops_training_while_only_the_servers_agents_are_down` is expected to fail.

@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from duotrain.coordinator.standby.failover import VOTE_DETAIL
 from simulation.deferral_schedules import hold_commits
 from simulation.disk_image import DiskImage
 from simulation.scenario import SERVER_NAMES
@@ -233,6 +234,21 @@ def test_split_vote_elects_the_only_coordinator_that_both_voters_reach():
         split_votes(run)
         run.advance_by(3, timeout_seconds=30)
         assert "helper.1" in run.get_active_names()
+
+
+def test_candidate_that_needs_the_absent_banks_vote_is_not_reported_as_stale():
+    """An agent fails the run if its coordinator keeps STALE_DETAIL after the other's failure."""
+    with start_run(replica_counts=(1, 1, 2)) as run:
+        begin_training(run)
+        restart_bank = run.lose_node("bank-002.0")
+        wait_for_vote_request(run)
+        run.cut_links(["helper"], ["bank-001.0"])
+        run.run_for(0.4)
+        run.lose_node("helper")
+        run.expect_stall(20)
+        assert run.get_status("helper.1").detail == VOTE_DETAIL
+        restart_bank()
+        run.advance_by(3, timeout_seconds=30)
 
 
 def test_restarted_coordinators_resolve_a_split_vote():

@@ -211,6 +211,7 @@ class Executor:
             return refusal
         if not assessment.blocker:
             self._start_runner(run, job_run, slot, assessment)
+            self._report_restarts(run)
         return assessment.blocker
 
     def _start_runner(self, run: Run, job_run: Run, slot: int, assessment: Assessment) -> None:
@@ -287,11 +288,21 @@ class Executor:
         else:
             self._stale_times.pop(run.id, None)
 
-    def _publish_node_state(self, run: Run, name: str, state: NodeState, reason: str = "") -> None:
-        """A node has at most two reports per revision. A verification run has no spare nodes."""
+    def _report_restarts(self, run: Run) -> None:
+        """Supersede the reported failures that this disk lacks, because its runner starts those."""
+        settings = self._settings
+        names = {self._replica_name} if settings.role == "silo" else set(settings.node_names)
+        for name in sorted(names - self._get_files(run.id).read_failures(run.revision).keys()):
+            if (report := run.node_reports.get((settings.name, name))) and report.state == "failed":
+                self._publish_node_state(run, name, "running", is_restart=True)
+
+    def _publish_node_state(
+        self, run: Run, name: str, state: NodeState, reason: str = "", is_restart: bool = False
+    ) -> None:
+        """A node has at most two reports per restart_count. A verification run has no spares."""
         report = run.node_reports.get((self._settings.name, name))
         is_reported = report and (state == "running" or report.state != "running")
-        if not is_reported and not run.submission.verified_run_id:
+        if (is_restart or not is_reported) and not run.submission.verified_run_id:
             report = NodeReport(
                 party=self._settings.name,
                 run_id=run.id,
@@ -299,6 +310,7 @@ class Executor:
                 node=name,
                 state=state,
                 reason=sanitize_text(reason),
+                restart_count=report.restart_count + is_restart if report else 0,
             )
             self._store.publish_statements(self._settings, [report])
 

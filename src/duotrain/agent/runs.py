@@ -110,9 +110,9 @@ class Run:
         reports = (each for each in self._select(NodeReport) if each.revision == self.revision)
         self.node_reports = {
             (each.party, each.node): each
-            for each in sorted(reports, key=lambda each: each.state != "running")
+            for each in sorted(reports, key=lambda x: (x.restart_count, x.state != "running"))
         }
-        """By party and node name. A node's end replaces the report that it runs."""
+        """By party and node name. A node's end replaces the report that it runs, until a restart."""
         # A party's "finished" is final, so it is sorted last.
         outcomes = sorted(self._select(Outcome), key=lambda each: each.state == "finished")
         self.outcomes = {each.party: each for each in outcomes if each.revision == self.revision}

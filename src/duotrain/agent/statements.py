@@ -160,6 +160,8 @@ class NodeReport(_Statement, frozen=True, kw_only=True, tag="node"):
     node: Text
     state: NodeState
     reason: Text = ""
+    restart_count: Count = 0
+    """The node's starts after a reported failure, as on a replaced disk. It orders the reports."""
 
 
 Statement: TypeAlias = (

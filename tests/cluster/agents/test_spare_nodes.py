@@ -125,7 +125,8 @@ def test_run_fails_with_a_coordinator_that_has_continued_without_its_standby(age
     wait_for_progress(agents, ALPHA, run_id)
 
 
-def test_unconfirmed_cancellation_is_shown_until_it_stops_the_other_replica(agents):
+def cancel_without_confirmation(agents):
+    """Cancel a run at ALPHA's replica 0 while both servers' agents are down."""
     agents.start_agents()
     agents.start_agent(replica := f"{ALPHA}.1", "--replica", "1")
     (run_id,) = agents.submit_job(ENDLESS_JOB)
@@ -134,6 +135,25 @@ def test_unconfirmed_cancellation_is_shown_until_it_stops_the_other_replica(agen
         agents.stop_agent(name)
     with pytest.raises(ConfigError, match="no server's agent has confirmed"):
         api.cancel_runs(run_id, agents.get_state_directory(ALPHA))
+    return run_id, replica
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only agents relay a cancellation")
+def test_cancellation_stops_training_while_only_the_servers_agents_are_down(agents):
+    run_id, replica = cancel_without_confirmation(agents)
+    files, replica_files = (agents.get_run_files(name, run_id) for name in (ALPHA, replica))
+    wait_until(lambda: not files.has_runner(), "end of the cancelled runner")
+
+    def read_step():
+        return api.list_runs(agents.get_state_directory(BETA))[0].committed_step
+
+    max_step = read_step() + 100
+    wait_until(lambda: read_step() > max_step or not replica_files.has_runner(), "steps or a stop")
+    assert read_step() <= max_step
+
+
+def test_unconfirmed_cancellation_is_shown_until_it_stops_the_other_replica(agents):
+    run_id, replica = cancel_without_confirmation(agents)
     assert "may continue the run" in agents.wait_for_run(ALPHA, run_id, "cancelled").reason
     agents.start_agents()
     agents.wait_for_run(ALPHA, run_id, "cancelled", lambda run: "may continue" not in run.reason)

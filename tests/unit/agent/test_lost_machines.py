@@ -13,6 +13,7 @@ from duotrain.agent.executor import Executor
 from duotrain.agent.run_files import (
     Launch,
     NodeCommand,
+    NodeFailures,
     RunnerResult,
     get_run_files,
     write_json_file,
@@ -113,6 +114,38 @@ def test_server_fails_with_the_last_node_of_a_kind(files, store, names):
         run = reconcile_machine(files, store, run_id, "north", "failed", node_names=[name])
         assert run.state == expected_state
     assert ("coordinator" if has_standby else "worker-0") in run.reason
+
+
+@pytest.mark.parametrize(
+    ("party_name", "first_options", "second_options"),
+    [
+        ("north", {"node_names": ["coordinator"]}, {"node_names": ["standby"]}),
+        (ALPHA, {"replica": 0}, {"replica": 1}),
+        (ALPHA, {"replica": 1}, {"replica": 0}),
+    ],
+)
+def test_node_that_restarts_on_a_new_disk_is_a_spare_until_its_next_failure(
+    files, store, party_name, first_options, second_options
+):
+    files.write_consortium([ALPHA, BETA], has_standby=True)
+    run_id = start_run(files, store, Layout(1, (True, False)))
+    reconcile_machine(files, store, run_id, ALPHA, replica=1)
+    assert reconcile_machine(files, store, run_id, party_name, "failed", **first_options).reason
+    assert not reconcile_machine(files, store, run_id, party_name, **first_options).reason
+    for options, expected_state in (second_options, "training"), (first_options, "failed"):
+        run = reconcile_machine(files, store, run_id, party_name, "failed", **options)
+        assert run.state == expected_state
+
+
+def test_node_with_a_stored_failure_stays_failed_when_its_runner_restarts(files, store):
+    files.write_consortium([ALPHA, BETA], has_standby=True)
+    run_id = start_run(files, store, Layout(1, (True, False)))
+    (run_files := get_run_files(files.directory, run_id)).path.mkdir(parents=True)
+    write_json_file(run_files.failures_path, NodeFailures(0, {"coordinator": "error"}))
+    statement_count = len(store.log.keys)
+    for _ in range(3):
+        assert "error" in reconcile_machine(files, store, run_id, "north").reason
+    assert len(store.log.keys) == statement_count + 1
 
 
 @pytest.mark.parametrize(

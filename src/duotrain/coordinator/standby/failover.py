@@ -401,8 +401,7 @@ class Failover:
         is_taking_over = terms.is_elected and 0 < ledger.record_count <= self._takeover_record_count
         self._roles.set_role(msgspec.structs.replace(role, is_taking_over=is_taking_over))
         if self._link is None and not terms.is_active:
-            is_stale = not terms.needs_votes or terms.is_term_obsolete()
-            detail = STALE_DETAIL if is_stale else VOTE_DETAIL
+            detail = VOTE_DETAIL if terms.needs_votes else STALE_DETAIL
             detail = DIVERGENCE_DETAIL if self._connector.has_diverged else detail
             self._monitor.set_state("connecting", [self._server.name], detail)
         elif may_ask and terms.needs_votes and terms.end_hash is None:
