@@ -112,7 +112,7 @@ class Run:
             (each.party, each.node): each
             for each in sorted(reports, key=lambda x: (x.restart_count, x.state != "running"))
         }
-        """By party and node name. A node's end replaces the report that it runs, until a restart."""
+        """By party and node name. A node's end replaces its start, and a restart both."""
         # A party's "finished" is final, so it is sorted last.
         outcomes = sorted(self._select(Outcome), key=lambda each: each.state == "finished")
         self.outcomes = {each.party: each for each in outcomes if each.revision == self.revision}
