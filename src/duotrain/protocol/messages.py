@@ -14,6 +14,7 @@ from duotrain.commit.replication.messages import LedgerMessage, PrintableText, e
 from duotrain.commit.silo_head import SiloHead
 from duotrain.compatibility.positional_split import SplitHistory
 from duotrain.config.run_rules import SETUP_VERSION, SetupVersionNumber
+from duotrain.nn.optimizers.rescaling import SlotConversion
 from duotrain.protocol.nodes import NodeId
 from duotrain.ring.prg import FINGERPRINT_BYTES, SEED_BYTES
 from duotrain.training.continued_runs.sealed_state import StateOrigin
@@ -96,8 +97,8 @@ class Attempt(msgspec.Struct, frozen=True):
         return self.has_direct_reveals and silo_index not in self.slow_silos
 
     @property
-    def state_shift(self) -> int | None:
-        return None if self.state_origin is None else self.state_origin.shift
+    def slot_conversion(self) -> SlotConversion | None:
+        return None if self.state_origin is None else self.state_origin.slot_conversion
 
 
 class FailedCheck(BaseMessage, frozen=True):

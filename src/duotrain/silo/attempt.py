@@ -384,7 +384,7 @@ class SiloAttempt:
                 attempt.index,
                 chunk_plan,
                 attempt.worker_weights,
-                attempt.state_shift,
+                attempt.slot_conversion,
                 executors.link.rates.download,
                 attempt.reveals_directly(context.silo_index),
             )

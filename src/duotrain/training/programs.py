@@ -17,6 +17,7 @@ from duotrain.nn.metrics.reduced_summary import reduce_histogram
 from duotrain.nn.metrics.sub_bins import reduce_sub_bins
 from duotrain.nn.metrics.summary import count_histograms, get_limb_layout
 from duotrain.nn.optimizers.clipping import GradientClipper
+from duotrain.nn.optimizers.rescaling import SlotConversion
 from duotrain.nn.optimizers.server import WEIGHT_ROW_COUNT, PartialUpdate
 from duotrain.ring.types import Words
 from duotrain.training.best_validation import is_selection_due, select_best_rows
@@ -79,7 +80,7 @@ class TaskContext(NamedTuple):
     step: int
     part_index: int
     is_step_cached: bool = False
-    state_shift: int | None = None
+    slot_conversion: SlotConversion | None = None
 
 
 def get_cached_name(model: SplitModel) -> Intermediate | None:
@@ -173,7 +174,7 @@ async def _start_update(
     if step:
         update = await optimizer.start_update(engine, state, load_gradient, step, factor)
     else:
-        rescale = functools.partial(optimizer.rescale_state, engine, state, context.state_shift)
+        rescale = functools.partial(optimizer.rescale_state, engine, state, context.slot_conversion)
         update = PartialUpdate(state[0], rescale)
 
     async def append_best_rows() -> T:

@@ -68,7 +68,7 @@ class ParameterTaskRunner:
             attempt.step,
             self._task.part_index,
             attempt.is_step_cached,
-            attempt.state_shift,
+            attempt.slot_conversion,
         )
         async with self._slot:
             if self._is_windowed:

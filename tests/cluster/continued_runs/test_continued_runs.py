@@ -18,6 +18,7 @@ from duotrain.training.model import SplitModel
 from duotrain.training.silo_state import SiloState
 from support.cluster_harness import DIVIDED_LAYERS, create_table, create_workspace, write_silos
 from support.continuation_harness import (
+    CHANNELS,
     JOBS,
     MORE_CHANNELS,
     STOP_STEP,
@@ -33,6 +34,7 @@ from support.release_harness import (
     list_steps,
     release_model,
 )
+from support.scale_harness import list_layers
 
 pytestmark = pytest.mark.cluster
 
@@ -102,6 +104,28 @@ def test_private_run_continues_with_a_new_bank_value_and_scale_under_the_seal(tm
     shutil.rmtree(first.run_directory / "identities/helper")
     with pytest.raises(ConfigError, match="only the servers of its run can unseal"):
         create_next_workspace(first, job, first.run_directory).run_reference()
+
+
+@pytest.mark.parametrize(
+    ("old", "new"),
+    [({"max_grad_norm": 100.0}, {}), ({}, {"optimizer": {"type": "adam", "eps": 1e-6}})],
+    ids=["widening", "narrowing"],
+)
+def test_sealed_state_is_converted_between_the_narrow_and_the_wide_arithmetic(tmp_path, old, new):
+    training = {"steps": STOP_STEP + 3, "batch_size": 256, "optimizer": {"type": "adam"}}
+    job = {"model": {"silo": [], "server": list_layers(64, 64, 32, 1)}, "training": training}
+    job["data"] = {"categorical": CHANNELS}
+    first = stop_cluster(tmp_path, merge_jobs(job, {"training": old}))
+    api.train_reference(first.job_path, first.data_directory, tmp_path / "central", steps=STOP_STEP)
+    changes = {"training": new, "data": {"categorical": MORE_CHANNELS}}
+    central = create_next_workspace(first, job, tmp_path / "central", changes)
+    expected_digest = central.compute_reference_digest()
+    second = create_next_workspace(first, job, first.run_directory, changes)
+    optimizers = (SplitModel(load_job(x.job_path)).server.optimizer for x in (first, second))
+    assert {optimizer.scales.is_wide for optimizer in optimizers} == {False, True}
+    second.run_cluster(stop_step=0, worker_count=2)
+    assert second.run_cluster(worker_count=2)["model_digest"] == expected_digest
+    assert {item.state for item in api.verify_distributed(*get_paths(second))} == {"passed"}
 
 
 def test_run_without_a_bank_of_a_private_run_does_not_show_its_gradients(tmp_path):

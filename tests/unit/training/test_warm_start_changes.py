@@ -351,7 +351,6 @@ def test_decaying_schedule_continues_if_the_first_run_was_the_longer_job(tmp_pat
         assert (digest == expected) == (step_count == 10)
 
 
-@pytest.mark.xfail(strict=True, raises=ConfigError, reason="wide slots cannot be converted")
 @pytest.mark.parametrize(
     ("old", "new"),
     [({"max_grad_norm": 1.0}, {}), ({}, {"optimizer": {"type": "adam", "eps": 1e-6}})],
@@ -364,3 +363,11 @@ def test_continued_run_may_change_its_need_for_the_wide_arithmetic(tmp_path, old
     model["warm_start"] = "first/continuation.safetensors"
     job = {"model": model, "training": training | new | {"step_offset": 2}}
     assert train_model(tmp_path, "second", job, table)["steps"] == 2
+    whole_job = {"model": model, "training": training | {"steps": 4}}
+    del whole_job["model"]["warm_start"]
+    train_model(tmp_path, "whole", whole_job, table)
+    first, second, whole = (
+        read_model(tmp_path / name / "model.safetensors").tensors["server.0.weight"]
+        for name in ("first", "second", "whole")
+    )
+    assert np.linalg.norm(second - whole) < 0.05 * np.linalg.norm(whole - first)

@@ -23,7 +23,7 @@ from duotrain.nn.optimizers.inverse_root import (
     fit_coefficients,
     list_exponents,
 )
-from duotrain.nn.optimizers.rescaling import rescale_value
+from duotrain.nn.optimizers.rescaling import rescale_and_clamp, rescale_value
 from duotrain.nn.optimizers.rule import UpdateRule, sum_powers
 from duotrain.nn.optimizers.squares import (
     DECAY_BITS,
@@ -97,6 +97,14 @@ class FixedAdam:
         velocity = slots[0]
         squares = await self._squares.rescale_words(engine, slots[1], slots[2], shift)
         return [await rescale_value(engine, velocity, shift, self._velocity.bound), *squares]
+
+    async def convert_wide_slots(self, engine: Engine[T], slots: T, shift: int) -> list[T]:
+        """Like `rescale_slots` for wide Adam's slots, as `list_slot_terms` combines them."""
+        velocity = await rescale_and_clamp(engine, slots[0], shift, self._velocity.bound)
+        return [
+            velocity,
+            *await self._squares.convert_wide_words(engine, slots[1], slots[2], shift),
+        ]
 
     async def start_update(
         self, engine: Engine[T], slots: T, gradient: T, step: int, residual: Residual[T]

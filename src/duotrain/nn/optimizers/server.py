@@ -29,6 +29,7 @@ from duotrain.nn.optimizers.gradient import (
     get_bit_count,
     get_excess_bits,
 )
+from duotrain.nn.optimizers.rescaling import MIN_NARROWING_SHIFT, SlotConversion
 from duotrain.nn.optimizers.rule import UpdateRule
 from duotrain.nn.optimizers.sgd import FixedSgd, WideSgd
 from duotrain.nn.optimizers.wide_adam import WideAdam
@@ -41,6 +42,8 @@ WEIGHT_ROW_COUNT = 2
 MIN_RESIDUAL_BITS = 8
 GRADIENT_BOUND_TOLERANCE = 1e-3
 """The relative decrease of gradient_bound that a continued run accepts."""
+MAX_EARLIER_EPS_RATIO = 2.0**-8
+"""Wide Adam refines a state whose resolution is at most this times eps. MARGIN covers its error."""
 RATE_BITS = 53
 """lr gets this many bits at the residual's scale if they fit. More would only cost comparisons."""
 
@@ -68,10 +71,10 @@ class StateScales(msgspec.Struct, frozen=True):
         With equal batch sizes, the resolutions differ by a power of two.
         """
         shift = get_bit_count(self.resolution) - get_bit_count(earlier.resolution)
-        # Another input width changes the last bits of a bound. Wide slots cannot be converted.
+        # Another input width changes the last bits of a bound.
         is_equal = self.is_wide and math.isclose(self.gradient_bound, earlier.gradient_bound)
         is_covered = is_equal or self.gradient_bound >= earlier.gradient_bound
-        return None if shift == 0 and is_covered else shift
+        return None if shift == 0 and is_covered and self.is_wide == earlier.is_wide else shift
 
 
 def _get_max_gradient(job: Job, scales: StateScales) -> float:
@@ -184,16 +187,24 @@ class ServerOptimizer:
         """Return why the state of `earlier_job` would not continue as in PyTorch."""
         scales, rule = self.scales, self.fixed_rule
         shift = scales.get_shift_from(earlier)
-        if scales.is_wide != earlier.is_wide or (shift is not None and isinstance(rule, WideAdam)):
-            return "the servers cannot convert the wide arithmetic that one of the two jobs needs"
         max_gradient = _get_max_gradient(earlier_job, earlier)
         if self._gradient.is_clipped and scales.gradient_bound < max_gradient:
             return (
                 "the optimizer state may hold larger gradients than this job's max_grad_norm and "
                 "weight_decay allow"
             )
-        if shift is not None and shift < 0 and isinstance(rule, FixedAdam):
+        if shift is None or not isinstance(rule, FixedAdam | WideAdam):
+            return None
+        has_wide_job = scales.is_wide or earlier.is_wide
+        if has_wide_job and max_gradient > scales.gradient_bound * (1 + GRADIENT_BOUND_TOLERANCE):
+            return "the optimizer state may hold larger gradients than this job's limits allow"
+        if not scales.is_wide and shift < MIN_NARROWING_SHIFT * earlier.is_wide:
             return "the servers cannot convert Adam's state to this job's finer gradient scale"
+        if shift < 0 and earlier.resolution > MAX_EARLIER_EPS_RATIO * self._rule.eps:
+            return (
+                f"the earlier job rounded Adam's state to {earlier.resolution:.2g}, which is too "
+                f"coarse for eps = {self._rule.eps:g} in this job's wide arithmetic"
+            )
         return None
 
     def count_missing_bits(self, earlier_job: Job, earlier: StateScales) -> int:
@@ -203,11 +214,17 @@ class ServerOptimizer:
         ratio = (max_gradient - decay * earlier_job.get_weight_limit()) / self.scales.gradient_bound
         return max(0, get_bit_count(ratio / (1 + GRADIENT_BOUND_TOLERANCE)))
 
-    async def rescale_state(self, engine: Engine[T], state: T, shift: int | None) -> T:
+    async def rescale_state(
+        self, engine: Engine[T], state: T, conversion: SlotConversion | None
+    ) -> T:
         """Convert the rule's slots from another job's scales; see rescaling.py."""
         rule = self.fixed_rule
-        if shift is not None and rule.slot_count and not isinstance(rule, WideAdam):
-            slots = await rule.rescale_slots(engine, state[WEIGHT_ROW_COUNT:], shift)
+        if conversion is not None and rule.slot_count:
+            arguments = engine, state[WEIGHT_ROW_COUNT:], conversion.shift
+            if conversion.changes_format and isinstance(rule, FixedAdam | FixedSgd):
+                slots = await rule.convert_wide_slots(*arguments)
+            else:
+                slots = await rule.rescale_slots(*arguments)
             state = engine.concatenate([state[0], state[1], *slots]).reshape(state.shape)
         result: T = await engine.absorb_offset(state)
         return result

@@ -11,7 +11,7 @@ from duotrain.nn.optimizers.gradient import (
     get_bit_count,
     multiply_constant,
 )
-from duotrain.nn.optimizers.rescaling import rescale_value
+from duotrain.nn.optimizers.rescaling import rescale_and_clamp, rescale_value
 from duotrain.nn.optimizers.rule import UpdateRule
 from duotrain.nn.optimizers.velocity import FixedVelocity, WideVelocity
 
@@ -30,6 +30,9 @@ class _MomentumRule:
 
     async def rescale_slots(self, engine: Engine[T], slots: T, shift: int) -> list[T]:
         return [await rescale_value(engine, slots[0], shift, self._velocity.bound)]
+
+    async def convert_wide_slots(self, engine: Engine[T], slots: T, shift: int) -> list[T]:
+        return [await rescale_and_clamp(engine, slots[0], shift, self._velocity.bound)]
 
 
 class FixedSgd(_MomentumRule):

@@ -17,7 +17,7 @@ from duotrain.nn.optimizers.gradient import (
     create_budget_error,
     get_excess_bits,
 )
-from duotrain.nn.optimizers.rescaling import rescale_squares
+from duotrain.nn.optimizers.rescaling import convert_wide_squares, rescale_squares
 from duotrain.nn.optimizers.rule import UpdateRule
 
 MAX_BETAS = (0.999, 0.99999)
@@ -60,6 +60,9 @@ class FixedSquares:
 
     async def rescale_words(self, engine: Engine[T], high: T, low: T, shift: int) -> list[T]:
         return await rescale_squares(engine, high, low, shift, self._high_bound)
+
+    async def convert_wide_words(self, engine: Engine[T], high: T, low: T, shift: int) -> list[T]:
+        return await convert_wide_squares(engine, high, low, shift, self._high_bound)
 
     async def add_gradient(self, engine: Engine[T], squares: Sequence[T], gradient: T) -> list[T]:
         terms = await engine.square_truncations(gradient, [self.shift, self.shift + LIMB_BITS])

@@ -31,6 +31,7 @@ from duotrain.nn.optimizers.inverse_root import (
     fit_coefficients,
     list_exponents,
 )
+from duotrain.nn.optimizers.rescaling import rescale_and_clamp, rescale_digits
 from duotrain.nn.optimizers.rule import UpdateRule
 from duotrain.nn.optimizers.squares import LIMB_BITS, MARGIN
 from duotrain.nn.optimizers.velocity import WideVelocity
@@ -79,6 +80,12 @@ class WideAdam:
         is_decay_accurate = self._decay >= 2**12 or not self._rule.square_momentum
         rate = math.ldexp(self._rule.spec.lr, fraction_bits)
         return is_decay_accurate and rate >= 2**MIN_ACCURATE_RATE_BITS
+
+    async def rescale_slots(self, engine: Engine[T], slots: T, shift: int) -> list[T]:
+        """The slots may also be narrow Adam's, in the order of `list_slot_terms`."""
+        velocity = await rescale_and_clamp(engine, slots[0], shift, self._velocity.bound)
+        digits = [slots[1 + index] for index in range(WORD_COUNT)]
+        return [velocity, *await rescale_digits(engine, digits, shift)]
 
     async def start_update(
         self, engine: Engine[T], slots: T, gradient: T, step: int, residual: Residual[T]

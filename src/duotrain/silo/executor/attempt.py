@@ -147,7 +147,7 @@ class ExecutorAttempt:
         def run_program(dealer: DealerEngine) -> None:
             part_index, keys = definition.part_index, self._command.cached_weight_seeds
             context = TaskContext(
-                model, kind, step, part_index, bool(keys), self._command.state_shift
+                model, kind, step, part_index, bool(keys), self._command.slot_conversion
             )
             draw_cached_mask = functools.partial(draw_weight_mask, model, list(map(Seed, keys)))
             port = DealerParameterPort(model, part_index, self._draw_mask, draw_cached_mask)

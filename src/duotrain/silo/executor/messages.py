@@ -14,6 +14,7 @@ from duotrain.config.consortium import Consortium
 from duotrain.config.job import Job
 from duotrain.data.preparation.row_set import RowSet
 from duotrain.net.uplink.access_link import get_link_memory_bytes
+from duotrain.nn.optimizers.rescaling import SlotConversion
 from duotrain.protocol.messages import Close, Failure, Ping, Pong
 from duotrain.ring.types import Words
 from duotrain.training.model import SILO_TERM_SUMS, SplitModel, Sum
@@ -66,7 +67,7 @@ class Prepare(msgspec.Struct, frozen=True, tag=True):
     record_index: int
     chunk_plan: ChunkPlan
     worker_weights: list[list[int]] = []
-    state_shift: int | None = None
+    slot_conversion: SlotConversion | None = None
     download_rate: float = math.inf
     """The measured bytes per second of the silo's downlink."""
     has_direct_reveals: bool = False

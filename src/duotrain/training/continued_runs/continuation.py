@@ -20,6 +20,7 @@ from duotrain.model_file import (
 from duotrain.mpc.plain import PlainEngine, run_immediately
 from duotrain.net.identities.identity import has_identity, load_identity
 from duotrain.nn.added_categories import list_source_indexes
+from duotrain.nn.optimizers.rescaling import list_slot_terms
 from duotrain.nn.optimizers.server import WEIGHT_ROW_COUNT, StateScales
 from duotrain.ring.lazy_words import LazyWords
 from duotrain.ring.prg import Seed
@@ -110,14 +111,17 @@ def read_continuation(model: SplitModel, earlier: Model, server_weights: Floats)
         model.silo_optimizer.slot_count - 1,
         silo_indexes[: model.trained_silo_size],
     ).view(np.float64)
-    server_state = _take_columns(state.vectors["server"][:], optimizer.slot_count, server_indexes)
+    changes_format = shift is not None and scales.is_wide != header.scales.is_wide
+    server_state = _combine_rows(
+        state.vectors["server"][:], optimizer.slot_count, changes_format, server_indexes
+    )
     if (scales.weight_bits, scales.residual_bits) != (
         header.scales.weight_bits,
         header.scales.residual_bits,
     ):
         # Otherwise the stored words stay, because they have more bits than a float64.
         server_state[:WEIGHT_ROW_COUNT] = optimizer.create_state(server_weights)[:WEIGHT_ROW_COUNT]
-    origin = StateOrigin(header.seal, compress_indexes(server_indexes), shift)
+    origin = StateOrigin(header.seal, compress_indexes(server_indexes), shift, changes_format)
     return Continuation(silo_slots, server_state, origin, state.compute_digest(), refusal)
 
 
@@ -180,13 +184,28 @@ def open_state(
     optimizer = model.server.optimizer
     rows = state[: optimizer.slot_count]
     origin.unseal_slots(rows[WEIGHT_ROW_COUNT:], seeds, silo_names)
-    rows[:] = run_immediately(optimizer.rescale_state(PlainEngine(), rows, origin.shift))
+    rows[:] = run_immediately(optimizer.rescale_state(PlainEngine(), rows, origin.slot_conversion))
 
 
 def _take_columns(words: Words, row_count: int, indexes: Words) -> Words:
     if not (row_count and indexes.size):
         return np.empty((row_count, indexes.size), np.int64)
     return words.reshape(row_count, -1).take(indexes, axis=1)
+
+
+def _combine_rows(words: Words, row_count: int, changes_format: bool, indexes: Words) -> Words:
+    """Return the server state's columns at indexes, with the slots of `list_slot_terms`."""
+    if not changes_format:
+        return _take_columns(words, row_count, indexes)
+    slot_terms = list_slot_terms(row_count - WEIGHT_ROW_COUNT, changes_format)
+    earlier_slot_count = 1 + max(index for terms in slot_terms for index in terms)
+    earlier = _take_columns(words, WEIGHT_ROW_COUNT + earlier_slot_count, indexes)
+    rows = np.zeros((row_count, indexes.size), np.int64)
+    rows[:WEIGHT_ROW_COUNT] = earlier[:WEIGHT_ROW_COUNT]
+    for row, terms in zip(rows[WEIGHT_ROW_COUNT:], slot_terms, strict=True):
+        for index, multiplier in terms.items():
+            row += earlier[WEIGHT_ROW_COUNT + index] * multiplier
+    return rows
 
 
 def _read_state(job: Job, earlier: Model) -> tuple[_Header, TrainingState]:

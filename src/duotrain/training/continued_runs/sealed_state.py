@@ -19,6 +19,7 @@ import numpy as np
 from duotrain.commit.record import SERVER_NAMES, compute_seed_hash, derive_mask_seed
 from duotrain.config.job import MAX_PARAMETER_COUNT
 from duotrain.errors import HaltError
+from duotrain.nn.optimizers.rescaling import SlotConversion, list_slot_terms
 from duotrain.ring.prg import Seed, Stream
 from duotrain.ring.types import Words
 
@@ -68,12 +69,18 @@ class StateOrigin(msgspec.Struct, frozen=True):
     """What the servers need to know about the state that a run continues from. None is secret.
 
     spans has the start and the count of the earlier parameters that this run's come from, in order.
-    shift is the argument of `ServerOptimizer.rescale_state`.
+    shift and changes_format are those of `SlotConversion`.
     """
 
     seal: Seal
     spans: tuple[tuple[_Index, _Index], ...]
     shift: Annotated[int, msgspec.Meta(ge=-62, le=62)] | None
+    changes_format: bool = False
+
+    @property
+    def slot_conversion(self) -> SlotConversion | None:
+        """The argument of `ServerOptimizer.rescale_state`."""
+        return None if self.shift is None else SlotConversion(self.shift, self.changes_format)
 
     def unseal_slots(
         self, slots: Words, seeds: Iterable[Seed], silo_names: Collection[str]
@@ -81,12 +88,15 @@ class StateOrigin(msgspec.Struct, frozen=True):
         """Remove the masks of seeds from the initial slots, or from a share of them, in place."""
         if sum(count for _, count in self.spans) != slots.shape[1]:
             raise HaltError(f"the spans of state_origin do not have {slots.shape[1]} parameters")
+        slot_terms = list_slot_terms(len(slots), self.changes_format)
         for seed in seeds:
-            for row_index, row in enumerate(slots):
-                row_seed, offset = seed.derive(f"row {row_index}"), 0
-                for start, count in self.spans:
-                    row[offset : offset + count] -= Stream(row_seed, start).draw_words(count)
-                    offset += count
+            for row, terms in zip(slots, slot_terms, strict=True):
+                for row_index, multiplier in terms.items():
+                    row_seed, offset = seed.derive(f"row {row_index}"), 0
+                    for start, count in self.spans:
+                        mask = Stream(row_seed, start).draw_words(count)
+                        row[offset : offset + count] -= mask * multiplier
+                        offset += count
         if self.seal.list_missing_names(silo_names):
             slots[:] = 0
 
