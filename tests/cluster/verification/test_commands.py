@@ -25,6 +25,7 @@ from duotrain.net.identities.identity import rotate_certificate
 from duotrain.verification.replay import Outputs
 from duotrain.verification.result import get_verification_directory, read_result
 from support.cluster_harness import (
+    TIMEOUT_SECONDS,
     create_table,
     create_workspace,
     run_cli,
@@ -310,6 +311,33 @@ def test_stopped_bank_with_a_stored_failure_keeps_it_and_does_not_exit_with_0(wo
     with pytest.raises(DuotrainError, match="differs from the data that the run began with"):
         verify_distributed(workspace)
     assert read_result(directory).state == "failed"
+
+
+def test_passed_bank_that_exits_before_both_servers_start_can_join_them(workspace):
+    assert {result.state for result in verify_distributed(workspace)} == {"passed"}
+    run, other_name = workspace.run_directory, "bank-001"
+    (get_verification_directory(run / other_name) / "verification.json").unlink()
+    arguments = [str(item) for item in list_bank_arguments(workspace)]
+    assert run_cli(*arguments, "--linger", "0.2").returncode == 0
+    commands = [[item.replace(SILO, other_name) for item in arguments]]
+    for name in "orchestrator", "helper":
+        paths = "--identity", run / "identities" / name, "--state-dir", run / name
+        commands.append([name, *arguments[1:6], *paths])
+
+    def is_waiting_for_bank():
+        status = read_node_status(get_verification_directory(run / "orchestrator"))
+        return status and status.process_id == nodes[1].pid and list(status.waiting_since) == [SILO]
+
+    nodes = [subprocess.Popen([sys.executable, "-m", "duotrain", *item]) for item in commands]
+    try:
+        wait_until(is_waiting_for_bank, "wait for the passed bank")
+        assert run_cli(*arguments, "--linger", "60").returncode == 0
+        assert [node.wait(TIMEOUT_SECONDS) for node in nodes] == [0] * 3
+    finally:
+        for node in nodes:
+            node.kill()
+            node.wait()
+    assert read_result(run / other_name).state == "passed"
 
 
 def test_central_replay_accepts_the_types_of_a_converted_file(tmp_path):

@@ -371,3 +371,9 @@ def test_continued_run_may_change_its_need_for_the_wide_arithmetic(tmp_path, old
         for name in ("first", "second", "whole")
     )
     assert np.linalg.norm(second - whole) < 0.05 * np.linalg.norm(whole - first)
+
+
+@pytest.mark.xfail(strict=True, raises=ConfigError, reason="the narrow state is too coarse")
+def test_continued_run_may_lower_eps_below_the_resolution_of_its_state(tmp_path):
+    old = {"optimizer": {"type": "adam", "eps": 1e-6}}
+    test_continued_run_may_change_its_need_for_the_wide_arithmetic(tmp_path, old, {})
