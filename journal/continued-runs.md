@@ -87,7 +87,7 @@ test now builds that case.
 | An export of a private job repeats the step's first export, whose sealed rows name another attempt | Only the weight rows are repeated. The slots are sealed again |
 | The release minimums could be met with `step_offset` | They count this run's steps. A run that starts within an epoch repeats rows in the next, so its distinct rows are an expectation: 75,000 for 100,000 draws from the middle of 100,000 rows |
 | The hash holdout reads category indexes, so an added value moved trained rows into validation | Refused unless the job has `split_key` or no holdout |
-| The wide rules have other slots | The file records whether it is wide. A change is refused, and so is a conversion of wide Adam's four digits, which was not built |
+| The wide rules have other slots | The file records whether it is wide. A change was refused, until [the conversion](bugs/wide-state-refuses-continuation.md) was built |
 | A verification run's banks compute the whole state, and have no server key | The servers send the seal's seed, only if every bank presents the same seal. One bank's request could name another run's export |
 | The state was one msgpack blob with a hand-written length | Two int64 tensors, with a header and a digest in the metadata |
 | Runs of earlier releases | Their exports keep two rows, so they have no continuation file |

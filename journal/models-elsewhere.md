@@ -5,7 +5,7 @@
 **Method.** Each case below has an existing test, a new one (+), or one manual run with real processes. The named tests ran on the commit that adds this file.
 A new test that passed at once was not run on 0c1e8b0.
 
-**Result.** Three cases failed and are fixed. Two still fail, and have tests that are expected to fail. The last section lists what was not run.
+**Result.** Three cases failed and are fixed. One still fails, and one in part. They have tests that are expected to fail. The last section lists what was not run.
 
 | Find | Case | Test or command | Result |
 |---|---|---|---|
@@ -32,6 +32,7 @@ A new test that passed at once was not run on 0c1e8b0.
 | `audit_verifies_rewound_model` | Rewind counts in the servers' records | `test_later_evidence_does_not_vouch_for_a_discarded_model` | Passed |
 | `failed_result_is_outdated` | The launcher deletes a `failed` | + `test_stopped_bank_with_a_stored_failure_keeps_it_and_does_not_exit_with_0` | Passed |
 | | An agent deletes it | `test_failure_stands_until_a_replay_passes`, of the store that both use. Manual: a refused `submit --verify` after a `failed` | The `failed` stayed |
+| | An agent starts its silo after a stored `failed` | + `test_stored_failure_stands_until_an_agents_replay_passes` | Passed |
 | `refused_verification_erases_passed` | A `submit --verify` that fails, and one that is cancelled | Manual, with four agents | Each `passed` stayed |
 | `stopped_verification_exits_zero` | Ctrl-C | `test_stopped_bank_does_not_exit_with_0` | Passed |
 | | A bank with a stored `failed` | + `test_stopped_bank_with_a_stored_failure_keeps_it_and_does_not_exit_with_0` | Passed |
@@ -39,6 +40,7 @@ A new test that passed at once was not run on 0c1e8b0.
 | | A deleted or damaged file | `test_repeated_run_rebuilds_metrics_that_are_missing_damaged_or_of_other_inputs` | Passed |
 | | An early end and a resumption | + `test_metrics_follow_a_resumption_and_an_added_incumbent_column` | Passed |
 | `large_csv_loses_bank_metrics` | One multi-line cell; integer scores in a semicolon file | + `test_csv_file_with_integer_scores_is_not_parsed_after_the_start` | Passed |
+| | Both, in 3 million rows (257 MB) | Manual: `local` | The bank had both metrics, on all 29,849 held-out rows |
 | `refused_start_erases_profile_warnings` | A `silo` command without `local` | + `test_refused_start_with_other_data_keeps_the_profile` | Passed |
 | `float64_reference_keeps_other_bank_metrics` | `--replay` | + `test_replayed_model_does_not_keep_the_metrics_of_the_earlier_one` | Passed |
 | | No validation rows | + `test_model_without_validation_rows_removes_the_metrics_of_the_earlier_one` | Passed |
@@ -61,12 +63,17 @@ A new test that passed at once was not run on 0c1e8b0.
 | | `report` | `test_report_needs_the_whole_log_of_each_server` | Passed |
 | `equal_rows_split_ties` | The slices of `predict`, and the float64 reference's chunks | `test_logits_do_not_depend_on_the_index_or_the_row_count`, of the function that both call | Passed, up to 1,000 rows |
 | `continued_schedule_differs` | `linear` | + `test_decaying_schedule_continues_if_the_first_run_was_the_longer_job` | As documented: the digests differ unless the first run was the longer job |
-| `added_value_refuses_continuation` | Removing `max_grad_norm`, and `eps = 1e-6` | + `test_continued_run_may_change_its_need_for_the_wide_arithmetic` | **[Open](bugs/wide-state-refuses-continuation.md)** |
+| `added_value_refuses_continuation` | Removing `max_grad_norm`, and `eps = 1e-6` | + `test_continued_run_may_change_its_need_for_the_wide_arithmetic` | **[Fixed](bugs/wide-state-refuses-continuation.md)**, except for a lower `eps` |
 | `altered_validation_entry_is_kept` | `report` | `test_damaged_validation_is_not_reported_as_absent` | Passed |
 | | `bank-metrics.json` | `test_repeated_run_rebuilds_metrics_that_are_missing_damaged_or_of_other_inputs` | Passed |
 | | The `party` in `status.json` | + `test_flipped_bit_in_the_party_of_a_status_does_not_refuse_its_owner` | Passed. That file still has no checksum |
 | `incumbent_label_crashes_at_end` | A model file that is moved away | + `test_bank_whose_model_file_was_moved_away_acknowledges_the_end` | Passed |
+| | A damaged row cache | Manual, here and below: a finished silo without its metrics starts again | It rebuilt the cache, and wrote the same metrics |
+| | A deleted row cache on a full disk | Manual | Status 75 with the remedy. It does not wait for space to prepare rows |
+| | A directory in place of `bank-metrics.json` or `validation.jsonl` | Manual | Status 2 with the path and the remedy |
+| | A truncated model file, or another step's | Manual | It scored nothing, and waited for the servers |
 | `passed_bank_leaves_repeated_verification` | Only the helper is up | `test_download_continues_from_either_server_and_counts_as_a_connection` | Passed |
+| | It starts before both servers | + `test_passed_bank_that_exits_before_both_servers_start_can_join_them` | It exits with 0 after `--linger`, because servers that have finished look the same. The orchestrator's status names it, and its next start completes the verification |
 | `killed_child_ends_verification` | `verify --distributed`, and agents | Manual: SIGKILL of a row pool's process | The bank restarted, and the verification passed |
 | `expired_local_run_hangs_verification` | A resumed `local` | `test_expired_certificate_is_refused_until_the_run_renews_it` | Passed |
 | `sparse_verification_has_no_snapshot` | A lost connection in the chain's download | `test_download_continues_from_either_server_and_counts_as_a_connection` | Passed |
@@ -76,7 +83,3 @@ Four finds name no further case: `report_affirms_partial_logs`, `continued_adopt
 ## Not run
 
 - A PyTorch upgrade that changes a fingerprint. Only one version was installed. The same comparison refuses an edited factory.
-- An agent that starts its silo after a stored `failed`. In the manual run, the agent refused before that.
-- Errors of the final scoring other than a missing model file and a full disk.
-- The exit of a passed bank that starts before both servers. It still exits after `--linger` if no server answers.
-- The two CSV cases on a large file. The test empties a small file after the start instead.
