@@ -16,7 +16,7 @@ Once it has copied the record, its state equals that of a candidate that the ban
 
 - The same vote without the requirement [loses a step](restarted-server-counts-for-replaced-coordinator.md) if the helper is restored before the copy. It is a mutant of the model.
 - With the requirement alone, the simulation still replaced a record that the restored helper had reported. O0 returned with it as pending, but O1 outranked it as elected.
-  So O1's election does not count for its rank while it lacks the record.
+  So [O0's pending record outranks O1](required-record-replaced-in-link.md) while O1 lacks the record.
 
 **Result.** On real processes with 2 banks, training continued after each of 24 such faults, and both runs had the reference's digest. Seven of those elections had a required record.
 

@@ -4,7 +4,7 @@ import pytest
 
 from simulation.scenario import SERVER_NAMES
 from simulation.standby_runs import start_run
-from simulation.test_elections import wait_for_vote_request
+from simulation.test_elections import restore_helper_after_takeover, wait_for_vote_request
 from simulation.test_stale_coordinators import create_earlier_images
 from simulation.test_standbys import STANDBY_NAMES, begin_training
 
@@ -40,3 +40,12 @@ def test_standby_takes_over_from_a_coordinator_that_crashes_after_its_vote_reque
         run.run_for(1.5 * run.world.network.latency_seconds)
         run.lose_node("helper")
         assert run.run_for(20, lambda step=run.step: run.step > step + 2)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no running node has the record")
+def test_takeover_keeps_the_last_step_that_a_restored_helper_has_reported():
+    with start_run(step_count=40) as run:
+        end_fault = restore_helper_after_takeover(run, "orchestrator", should_restart_banks=False)
+        run.run_for(1)
+        end_fault()
+        run.check_models()

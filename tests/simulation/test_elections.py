@@ -173,30 +173,59 @@ def test_restarted_banks_elect_the_standby_of_an_orchestrator_that_is_lost_in_a_
         assert run.run_for(20, lambda step=run.step: run.step > step + 2)
 
 
-def test_standby_that_lacks_a_record_waits_if_the_helper_is_restored_after_the_votes():
-    """The votes equal those for a standby that has missed an election and one confirmed step."""
-    helper_names = "helper", "helper.1"
-    with start_run(step_count=20) as run:
-        run.observe_failover = lambda failover: None  # Only a replaced record is a violation.
-        begin_training(run)
-        images = {name: run.nodes[name].get_image() for name in helper_names}
-        run.advance_by(2)
-        points = []
-        run.world.on_point = lambda process, point_name: points.append(point_name)
-        run.wait_until(lambda: "send ChainAcknowledgement" in points)
+def restore_helper_after_takeover(run, name, should_restart_banks=True):
+    """The orchestrator's coordinator `name` is lost after the helper has confirmed a record, and
+    the helper is restored before the other copies it. Return the function that restarts `name`."""
+    helper_names, other_name = ("helper", "helper.1"), get_other_orchestrator(name)
+    begin_training(run)
+    if name != "orchestrator":
         end_fault = run.lose_node("orchestrator")
-        heal_links = run.cut_links(["orchestrator.1"], helper_names)
-        restart_banks = [run.lose_node(node.name, "kill") for node in run.world.silos]
-        run.run_for(0.5)
-        for restart_bank in restart_banks:
-            restart_bank()
-        run.run_for(3)
-        for name, image in images.items():
-            run.replace_disk(name, image)
-        heal_links()
-        run.expect_stall(20)
-        assert "may have newer records" in run.get_status("orchestrator.1").detail
+        run.advance_by(2)
         end_fault()
+        run.wait_for_standbys("orchestrator")
+    images = {helper_name: run.nodes[helper_name].get_image() for helper_name in helper_names}
+    run.advance_by(2)
+    points = []
+    run.world.on_point = lambda process, point_name: points.append(point_name)
+    run.wait_until(lambda: "send ChainAcknowledgement" in points)
+    assert run.count_records(other_name) + 1 == run.count_records("helper")
+    run.observe_failover = lambda failover: None  # Only a replaced record is a violation.
+    end_fault = run.lose_node(name)
+    heal_links = run.cut_links([other_name], helper_names)
+    silos = run.world.silos if should_restart_banks else []
+    restart_banks = [run.lose_node(node.name, "kill") for node in silos]
+    run.run_for(0.5)
+    for restart_bank in restart_banks:
+        restart_bank()
+    run.run_for(3)
+    assert other_name in run.get_active_names()
+    for helper_name, image in images.items():
+        run.replace_disk(helper_name, image)
+    heal_links()
+    return end_fault
+
+
+def get_other_orchestrator(name):
+    return "orchestrator.1" if name == "orchestrator" else "orchestrator"
+
+
+@pytest.mark.parametrize("name", ["orchestrator", "orchestrator.1"])
+@pytest.mark.parametrize("is_link_delayed", [False, True])
+def test_standby_that_lacks_a_record_waits_if_the_helper_is_restored_after_the_votes(
+    name, is_link_delayed
+):
+    """The votes equal those for a standby that has missed an election and one confirmed step.
+
+    With is_link_delayed, the returning coordinator first learns that it has lost the election.
+    """
+    with start_run(step_count=20) as run:
+        end_fault = restore_helper_after_takeover(run, name)
+        run.expect_stall(20)
+        assert "may have newer records" in run.get_status(get_other_orchestrator(name)).detail
+        heal_link = run.cut_links(["orchestrator"], ["orchestrator.1"] * is_link_delayed)
+        end_fault()
+        run.run_for(3 * is_link_delayed)
+        heal_link()
         run.check_models()
 
 

@@ -110,6 +110,8 @@ class ReplicaState(BaseMessage, frozen=True):
 
     was_linked: This process has been linked before, so its disk has not been restored since.
     is_handing_over: It prefers to follow. This ranks between was_elected and is_active.
+    lacks_required_record: Its chain is shorter than the required_record_count of its votes. The
+        other's pending record then ranks before is_alone.
     """
 
     term_number: Index
@@ -121,6 +123,7 @@ class ReplicaState(BaseMessage, frozen=True):
     min_current_record_count: Index = 0
     was_linked: bool = False
     is_handing_over: bool = False
+    lacks_required_record: bool = False
 
 
 class ChainComparison(BaseMessage, frozen=True):

@@ -4,7 +4,7 @@ import itertools
 
 import pytest
 
-from duotrain.coordinator.standby.terms import StoredTerm, TermMachine
+from duotrain.coordinator.standby.terms import StoredTerm, TermMachine, outranks_replica
 from duotrain.protocol.standby_messages import ChainPosition, Vote
 
 
@@ -61,3 +61,18 @@ def test_winner_keeps_the_highest_required_record_count():
     assert machine.admit_chain(7)
     assert not machine.admit_chain(6)
     assert not machine.is_active
+
+
+@pytest.mark.parametrize("replica_index", [0, 1])
+@pytest.mark.parametrize("has_pending_record", [False, True])
+@pytest.mark.parametrize("required_record_count", [0, 6, 7])
+def test_loser_leads_only_with_a_pending_record_that_the_winner_must_copy(
+    replica_index, has_pending_record, required_record_count
+):
+    votes, term = [Vote(3, replica_index, required_record_count)], StoredTerm(3)
+    winner = count_votes(replica_index, votes, term).create_state(ChainPosition(0, 6, b"", b""))
+    position = ChainPosition(0, 6, b"", b"", has_pending_record)
+    loser = count_votes(1 - replica_index, votes, term).create_state(position)
+    is_loser_expected = has_pending_record and required_record_count == 7
+    assert outranks_replica(loser, winner, 1 - replica_index) == is_loser_expected
+    assert outranks_replica(winner, loser, replica_index) != is_loser_expected

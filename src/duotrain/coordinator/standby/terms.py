@@ -58,14 +58,17 @@ def outranks_replica(own: ReplicaState, other: ReplicaState, replica_index: int)
     """Return whether the coordinator with `own` becomes or stays active. Replica 0 wins a tie.
 
     With equal chains, one that continued without the other can have the open step's final plan.
-    If neither did, either may lead, so a handover needs no votes.
+    If neither did, either may lead, so a handover needs no votes. One that lacks a required record
+    has opened no session since its election, and the other's pending record may be the only copy.
     """
 
-    def get_rank(state: ReplicaState, index: int) -> tuple[int, ...]:
+    def get_rank(state: ReplicaState, partner: ReplicaState, index: int) -> tuple[int, ...]:
+        has_required_record = state.chain.has_pending_record and partner.lacks_required_record
+        chain_rank = state.chain.rewind_count, state.chain.record_count, has_required_record
         flags = state.is_alone, state.is_candidate, state.was_elected, not state.is_handing_over
-        return state.chain.rewind_count, state.chain.record_count, *flags, state.is_active, -index
+        return *chain_rank, *flags, state.is_active, -index
 
-    return get_rank(own, replica_index) > get_rank(other, 1 - replica_index)
+    return get_rank(own, other, replica_index) > get_rank(other, own, 1 - replica_index)
 
 
 def choose_link_action(
@@ -145,10 +148,11 @@ class TermMachine:
         number = max([self.term.number, *filter(self._has_majority_reached, numbers)])
         term = self.term
         flags = self.is_alone, term.is_candidate, term.was_elected, self.is_active
-        if chain.record_count < term.required_record_count:  # The other may have it as pending.
-            flags = False, term.is_candidate, False, False
         min_count = term.min_current_record_count
-        return ReplicaState(number, chain, *flags, min_count, self._was_linked, is_handing_over)
+        lacks_record = chain.record_count + chain.has_pending_record < term.required_record_count
+        return ReplicaState(
+            number, chain, *flags, min_count, self._was_linked, is_handing_over, lacks_record
+        )
 
     def create_role(self, chain: ChainPosition, may_ask_for_votes: bool) -> CoordinatorRole:
         """A bank answers each role with its vote. A coordinator that gets no majority of those
