@@ -9,9 +9,9 @@ forever.
 
 **Cause.** The restarted node read the file from the page cache, and skipped the write of an equal value.
 
-**Fix.** `read_checked_file` fsyncs what it reads. That also covers the table digest, the plan history and the pending
+**Fix.** A node fsyncs its state files [at its start](slow-bank-fsync-blocks-validation.md), before it reads them. That also covers the table digest, the plan history and the pending
 nodes.
 
-**Cost.** Two fsync calls per file at start-up.
+**Cost.** One fsync call per file at start-up.
 
-**Test.** `tests/unit/cli/test_durable_files.py::test_checked_file_is_durable_once_read`
+**Test.** `tests/cluster/storage/test_durable_reads.py`

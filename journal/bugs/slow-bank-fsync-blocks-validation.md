@@ -29,3 +29,4 @@ A session reads the file only after that thread is idle.
 
 **Test.** The three `test_no_event_loop_calls_fsync` tests in `tests/cluster/storage/test_blocked_silo_disk.py`, and `tests/simulation/test_plan_admission.py`.
 `test_value_of_a_killed_writer_is_durable_before_it_is_read` replaces a test that required the fsync in the read itself.
+It passes even if no node calls `sync_state_files`, so `tests/cluster/storage/test_durable_reads.py` checks the reads of restarted nodes.

@@ -18,6 +18,8 @@ from duotrain.config.run_rules import RunRules
 from duotrain.errors import CorruptFileError, DiskFullError, HaltError
 from duotrain.protocol.messages import Attempt, FinalPlan
 from duotrain.ring.types import WORD_BYTES
+from duotrain.storage.atomic_file import sync_path
+from duotrain.storage.state_directory import translate_os_errors
 from duotrain.storage.state_file import StateFile
 from duotrain.system.concurrency import create_thread_pool
 from duotrain.training.placement.plan_history import PlanHistory
@@ -38,6 +40,7 @@ class FinalPlanStore:
         self._file = StateFile(state_directory / FINAL_PLAN_FILE_NAME, bytes)
         self._silo_count = silo_count
         self._writes = ledger.writes
+        self._has_failed_write = False  # Of deferred plans. Only the pool's thread uses it.
         self._get_setup_hash = ledger.create_reader().get_setup_hash
         self._pool = create_thread_pool(1, "final-plan")
         self.plan: FinalPlan | None = None
@@ -67,11 +70,23 @@ class FinalPlanStore:
     async def store_deferred_plan(self, plans: PlanHistory, attempt: Attempt) -> None:
         """Write the admitted plan of `attempt`, if it is new. One thread orders all sessions."""
         if plans.needs_write(attempt.step, attempt.debts, attempt.row_counts):
-            await self._writes.submit(self._pool, plans.store_entries)
+            await self._writes.submit(self._pool, functools.partial(self._write_entries, plans))
 
     async def wait_for_writes(self) -> None:
         """A session must not read deferred plans that the previous one is still making durable."""
-        await self._writes.submit(self._pool, lambda: None)
+        await self._writes.submit(self._pool, self._sync_failed_write)
+
+    def _write_entries(self, plans: PlanHistory) -> None:
+        self._has_failed_write = True
+        plans.store_entries()
+        self._has_failed_write = False
+
+    def _sync_failed_write(self) -> None:
+        """A write that failed in the directory's fsync has left a rename that is not durable."""
+        if self._has_failed_write:
+            with translate_os_errors(directory := self._file.path.parent):
+                sync_path(directory)
+            self._has_failed_write = False
 
     def _read_plan(self, checksum_key: bytes | None) -> FinalPlan | None:
         self._file.checksum_key, silo_count = checksum_key, self._silo_count

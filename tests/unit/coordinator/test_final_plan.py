@@ -1,6 +1,8 @@
 import asyncio
 import errno
 import os
+import stat
+from types import SimpleNamespace
 from unittest import mock
 
 import msgspec
@@ -10,6 +12,7 @@ import pytest
 from duotrain.commit.pending_writes import PendingWrites
 from duotrain.config.run_rules import RunRules
 from duotrain.coordinator.final_plan import FINAL_PLAN_FILE_NAME, FinalPlanStore
+from duotrain.errors import DiskFullError
 from duotrain.protocol.messages import FinalPlan
 from duotrain.storage.state_file import StateFile
 from duotrain.training.placement.plan_history import (
@@ -21,6 +24,7 @@ from duotrain.training.placement.plan_history import (
 )
 from duotrain.training.placement.run_layout import RunLayout
 from support.data_fixtures import create_job
+from support.fsync_recorder import FsyncRecorder
 
 JOB = create_job(training={"batch_size": 256, "steps": 200, "straggler_policy": "defer"})
 LAYOUT = RunLayout(JOB, [4000, 3000, 2000, 2000, 1000])
@@ -87,6 +91,31 @@ def test_running_write_counts_as_pending_so_that_a_blocked_disk_causes_a_takeove
     monkeypatch.setattr(os, "fdatasync", lambda _: ages.append(writes.get_oldest_seconds()))
     assert store_plan(open_store(tmp_path, writes=writes), FinalPlan(7, [], COUNTS))
     assert ages[0] > 0 == writes.get_oldest_seconds()
+
+
+def test_next_session_reads_no_deferred_plan_whose_directory_fsync_has_failed(
+    tmp_path, monkeypatch
+):
+    """A full disk ends only the session, so `sync_state_files` does not run again."""
+    recorder, store = FsyncRecorder(monkeypatch, tmp_path), open_store(tmp_path)
+    plans, attempt = PlanHistory(tmp_path), SimpleNamespace(step=7, debts=[], row_counts=COUNTS)
+
+    def fail_for_directory(descriptor, real_fsync=os.fsync):
+        if stat.S_ISDIR(os.fstat(descriptor).st_mode):
+            raise OSError(errno.ENOSPC, "")
+        real_fsync(descriptor)
+
+    assert plans.admit_plan(LAYOUT, 7, [], COUNTS)
+    with mock.patch.object(os, "fsync", fail_for_directory):
+        with pytest.raises(DiskFullError):
+            asyncio.run(store.store_deferred_plan(plans, attempt))
+        with pytest.raises(DiskFullError):
+            asyncio.run(store.wait_for_writes())
+    asyncio.run(store.wait_for_writes())
+    assert PlanHistory(tmp_path).get_report() == plans.get_report()
+    assert recorder.is_durable(tmp_path / PLANS_FILE_NAME)
+    with mock.patch.object(os, "fsync", side_effect=AssertionError("an unnecessary fsync")):
+        asyncio.run(store.wait_for_writes())
 
 
 def fill_deferred_plans(plans):
