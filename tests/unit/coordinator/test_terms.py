@@ -76,3 +76,17 @@ def test_loser_leads_only_with_a_pending_record_that_the_winner_must_copy(
     is_loser_expected = has_pending_record and required_record_count == 7
     assert outranks_replica(loser, winner, 1 - replica_index) == is_loser_expected
     assert outranks_replica(winner, loser, replica_index) != is_loser_expected
+
+
+def test_winner_keeps_its_stored_required_record_count_if_the_banks_lose_their_votes():
+    term = StoredTerm(3, was_elected=True, required_record_count=7)
+    machine = count_votes(0, [Vote(3, 0), Vote(3, 0)], term)
+    assert machine.is_elected
+    assert not machine.admit_chain(6)
+
+
+def test_replaced_winner_is_no_candidate_after_a_later_ballot_of_the_other():
+    machine = count_votes(0, [Vote(3, 0), Vote(3, 1), Vote(3, 1)], StoredTerm(3, was_elected=True))
+    assert not machine.term.is_candidate
+    machine.record_vote(1, Vote(3, None, ballot_numbers=(0, 1)))
+    assert machine.count_votes() is None

@@ -6,7 +6,9 @@ from unittest import mock
 import pytest
 
 from duotrain.config.run_table import RunId
+from duotrain.coordinator.range_checks import RangeChecks
 from duotrain.protocol.messages import Epoch, FailedCheck
+from duotrain.protocol.standby_messages import CoordinatorRole
 from duotrain.runtime.failed_checks import FailedCheckFile, clear_failed_check
 from duotrain.storage import state_file
 from duotrain.storage.state_directory import LOCK_FILE_NAME
@@ -156,3 +158,12 @@ def test_report_after_the_removal_of_the_standby_is_the_newest(tmp_path):
     clear_report(tmp_path, 5, "bank-a", b"1", Epoch(0, 3))
     file = clear_report(tmp_path, 5, "bank-a", b"2", Epoch())
     assert file.list_required_attempts("bank-a") == [b"2"]
+
+
+def test_coordinator_stores_a_report_with_its_current_epoch(tmp_path):
+    ledger = mock.Mock(get_run_id=RunId, run=mock.Mock(rewind_count=2))
+    monitor, role = mock.Mock(state_directory=tmp_path), CoordinatorRole(1, 5, is_elected=True)
+    checks = RangeChecks(mock.Mock(), mock.Mock(), mock.Mock(), monitor, ledger, lambda: role)
+    checks.record_failure(FAILURE, "bank-a")
+    _, reports = FailedCheckFile(tmp_path, mock.Mock()).find_own_failure()
+    assert [report.epoch for report in reports] == [Epoch(2, 5, True)]
