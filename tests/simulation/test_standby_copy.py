@@ -13,6 +13,7 @@ from duotrain.coordinator.final_plan import FINAL_PLAN_FILE_NAME
 from duotrain.coordinator.standby import log_sender
 from duotrain.coordinator.standby.log_follower import LogFollower
 from duotrain.coordinator.standby.log_sender import LogSender
+from duotrain.coordinator.standby.replica_connector import UNREACHED_DETAIL
 from duotrain.errors import DiskFullError
 from duotrain.runtime.failed_checks import FAILED_CHECK_FILE_NAME
 from duotrain.runtime.run_state_file import RunStateFile
@@ -338,7 +339,6 @@ def test_standby_of_a_coordinator_that_has_yet_to_copy_the_chain_is_not_reported
         run.advance_by(3)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the copy equals a replaced machine")
 def test_second_copy_of_a_standby_confirms_no_loss_of_records_that_the_first_has():
     with start_run(standby_names=("helper",)) as run:
         run.advance_by(3)
@@ -357,4 +357,36 @@ def test_second_copy_of_a_standby_confirms_no_loss_of_records_that_the_first_has
         run.replace_disk("orchestrator", DiskImage())
         heal_links()
         run.run_for(15, lambda: errors)
-        assert not [error for error in errors.values() if "duotrain rewind" in error]
+        assert not errors
+        assert run.get_status("copy").detail == UNREACHED_DETAIL
+        run.restart_node("helper.1")
+        run.advance_by(3)
+
+
+def test_second_copies_of_both_standbys_do_not_roll_back_the_run_of_emptied_banks():
+    with start_run() as run:
+        begin_training(run)
+        for name in SERVER_NAMES:
+            run.lose_node(name, "kill")
+        run.advance_by(5)
+        world, consortium = run.world, run.world.consortium
+        run.observe_failover = lambda failover: None
+        for name in STANDBY_NAMES:
+            run.lose_node(name, "kill")
+        for node in world.silos:
+            run.replace_disk(node.name, DiskImage())
+        for name in SERVER_NAMES:
+            run.restart_node(name)
+        run.run_for(2)
+        for index, (name, server) in enumerate(zip(SERVER_NAMES, consortium.servers, strict=True)):
+            copy = Node(f"{name}-copy", name, index, replica_index=1)
+            standby = server.standby._replace(host=copy.name)
+            world.consortium = replace(consortium, **{name: replace(server, standby=standby)})
+            world.start_node(copy)
+            run.run_for(1)
+        world.consortium = consortium
+        run.run_for(10)
+        assert [run.get_status(name).state for name in SERVER_NAMES] == ["connecting"] * 2
+        for name in STANDBY_NAMES:
+            run.restart_node(name)
+        run.advance_by(3)

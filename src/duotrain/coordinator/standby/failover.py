@@ -22,7 +22,11 @@ from duotrain.coordinator.silo_admission import get_halt_timeout
 from duotrain.coordinator.standby.handover import Handover
 from duotrain.coordinator.standby.log_follower import LogFollower
 from duotrain.coordinator.standby.log_sender import LogSender
-from duotrain.coordinator.standby.replica_connector import DIVERGENCE_DETAIL, ReplicaConnector
+from duotrain.coordinator.standby.replica_connector import (
+    DIVERGENCE_DETAIL,
+    UNREACHED_DETAIL,
+    ReplicaConnector,
+)
 from duotrain.coordinator.standby.replica_link import ReplicaLink
 from duotrain.coordinator.standby.role_server import RoleServer, listen_as_coordinator
 from duotrain.coordinator.standby.takeover_timer import (
@@ -156,6 +160,8 @@ class Failover:
         await self._end_file.wait_until_written(self._monitor)
 
     async def _accept_connection(self, connection: Connection) -> None:
+        if connection.peer_name != self._server.name:
+            self._connector.record_inbound_connection()
         match connection.hello:
             case standby.RoleHello():
                 await self._roles.serve_client(connection)
@@ -402,6 +408,7 @@ class Failover:
         self._roles.set_role(msgspec.structs.replace(role, is_taking_over=is_taking_over))
         if self._link is None and not terms.is_active:
             detail = VOTE_DETAIL if terms.needs_votes else STALE_DETAIL
+            detail = UNREACHED_DETAIL if self._connector.is_unreached else detail
             detail = DIVERGENCE_DETAIL if self._connector.has_diverged else detail
             self._monitor.set_state("connecting", [self._server.name], detail)
         elif may_ask and terms.needs_votes and terms.end_hash is None:

@@ -30,10 +30,18 @@ DIVERGENCE_DETAIL = (
     "belong to different runs or to a fork; compare them with `duotrain audit`, and restart the "
     "coordinator that has the wrong one with an empty state directory"
 )
+UNREACHED_DETAIL = (
+    "neither replica 0 nor another party has connected to this process at the standby's address; "
+    "if it is a second copy, stop it and start the first"
+)
 
 
 class ReplicaConnector:
-    """Replica 1 dials replica 0."""
+    """Replica 1 dials replica 0, and repeats its hello once it has had an inbound connection.
+
+    Only then do they link. A second copy at another address gets no such connection. Its link
+    would let replica 0 continue without votes, although the banks may have elected the first copy.
+    """
 
     def __init__(
         self,
@@ -45,6 +53,9 @@ class ReplicaConnector:
     ) -> None:
         self.has_diverged = False
         """The newest comparison found two chains that cannot be linked."""
+        self.is_unreached = False
+        """Replica 1 has connected to replica 0, and awaits its first inbound connection."""
+        self._has_inbound_connection = asyncio.Event()
         self._server = server
         self._replica_index = replica_index
         self._endpoint = endpoint
@@ -55,14 +66,24 @@ class ReplicaConnector:
         self._current: Connection | None = None
         self._next: Connection | None = None
 
+    def record_inbound_connection(self) -> None:
+        """Call for replica 0 and for other parties. A copy can have workers of its own."""
+        self._has_inbound_connection.set()
+        self.is_unreached = False
+
     async def accept_replica(self, connection: Connection) -> None:
         """Of two processes, the one at the standby's address wins, because only it gets votes.
 
         Otherwise the connected one stays, unless its connection is half-open and times out.
         """
         if self._replica_index:
+            self.record_inbound_connection()
             connection.send(self._hello)
             await connection.wait_closed()
+            return
+        with contextlib.suppress(ConnectionClosed):
+            await run_first(connection.receive(), self._refuse_unreached_copy(connection))
+        if connection.is_closed:
             return
         current = self._current
         if current is not None and not current.is_closed and current.hello != connection.hello:
@@ -80,19 +101,37 @@ class ReplicaConnector:
     async def _replace_copy(self, current: Connection, connection: Connection) -> None:
         """Close `current` if the standby's address has the process of `connection`. Otherwise run
         until cancelled."""
+        if await self._fetch_standby_hello() == connection.hello:
+            current.close()
+        await current.wait_closed()
+
+    async def _refuse_unreached_copy(self, connection: Connection) -> None:
+        """Give the standby an inbound connection. Return only if another process answers."""
+        await asyncio.sleep(POLL_SECONDS)  # A standby that has had one repeats its hello at once.
+        while await self._fetch_standby_hello() in (None, connection.hello):
+            await asyncio.sleep(RETRY_SECONDS)
+        name = self._server.name
+        connection.refuse(f"another process is replica 1 of {name}; stop the second copy")
+
+    async def _fetch_standby_hello(self) -> object:
+        """Return the answer at the standby's address, or None if the connection closes before."""
         server = self._server
         probe = await self._endpoint.connect(server.coordinators[1], server.name, self._hello)
         with contextlib.closing(probe), contextlib.suppress(ConnectionClosed):
-            if (await probe.receive())[0] == connection.hello:
-                current.close()
-        await current.wait_closed()
+            return (await probe.receive())[0]
+        return None
 
     async def get_connection(self) -> Connection:
-        if self._replica_index:
+        while self._replica_index:
             await asyncio.sleep(RETRY_SECONDS if self.has_diverged else RECONNECTION_DELAY_SECONDS)
-            return await self._endpoint.connect(
-                self._server.address, self._server.name, self._hello
-            )
+            server = self._server
+            connection = await self._endpoint.connect(server.address, server.name, self._hello)
+            if not self._has_inbound_connection.is_set():
+                self.is_unreached = True
+                await run_first(self._has_inbound_connection.wait(), connection.wait_closed())
+            if not self.is_unreached:
+                connection.send(self._hello)
+                return connection
         while self._next is None:
             await self._changes.wait_for_change()
         self._current, self._next = self._next, None
