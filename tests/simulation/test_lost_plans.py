@@ -10,6 +10,7 @@ from duotrain.silo.sums.unmasked_plan import UNMASKED_PLAN_FILE_NAME
 from duotrain.storage.state_file import add_checksum
 from duotrain.training.placement.plan_history import PLANS_FILE_NAME, PlanHistory
 from simulation.deferral_schedules import wait_for_uncommitted_sum
+from simulation.disk_image import DiskImage
 from simulation.mutants import FORGET_UNMASKED_PLAN
 from simulation.scenario import SERVER_NAMES
 from simulation.scripted import ViolationError, start_run
@@ -79,6 +80,25 @@ def test_final_plan_of_another_run_does_not_block_the_open_step(monkeypatch, nam
 
     monkeypatch.setattr(PlanHistory, "admit_plan", record_layout)
     lose_final_plan(has_bank_restarts=False, edit_disks=store_foreign_plan)
+
+
+@pytest.mark.parametrize("name", SERVER_NAMES)
+def test_server_that_has_lost_only_its_chain_keeps_the_last_copy_of_the_final_plan(name):
+    with start_run(straggler_policy="defer", step_count=60) as run:
+        wait_for_uncommitted_sum(run)
+        step = run.step
+        for server_name in SERVER_NAMES:
+            run.world.crash_node(node := run.nodes[server_name], is_power_loss=True)
+            content = node.image.read_file(FINAL_PLAN_FILE_NAME)
+            if server_name == name:
+                node.image = DiskImage()
+            node.image.write_file(FINAL_PLAN_FILE_NAME, content if server_name == name else b"")
+            run.cut_link(f"{server_name}/worker-0", "bank-000.0", is_reset=True)
+        with apply_edits([FORGET_UNMASKED_PLAN]):
+            run.run_for(30)
+        assert run.step == step
+        run.world.network.blocked_until.clear()
+        run.check_end()
 
 
 def test_restarted_banks_keep_a_deferred_final_plan_after_the_late_bank_returns():

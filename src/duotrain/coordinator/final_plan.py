@@ -39,17 +39,23 @@ class FinalPlanStore:
         """Returns once no standby could take over without `stored_plan`."""
         self._file = StateFile(state_directory / FINAL_PLAN_FILE_NAME, bytes)
         self._silo_count = silo_count
+        self._ledger = ledger
         self._writes = ledger.writes
         self._has_failed_write = False  # Of deferred plans. Only the pool's thread uses it.
         self._get_setup_hash = ledger.create_reader().get_setup_hash
         self._pool = create_thread_pool(1, "final-plan")
         self.plan: FinalPlan | None = None
-        if (setup := ledger.get_latest("setup")) is not None:
-            self.plan = self._read_plan(self._get_setup_hash())
-            if not RunRules(get_setup_version(setup)).has_tagged_plans:
-                self.plan = self.plan or self._read_plan(None)  # Release 0.3.0 used no key.
-        self.stored_plan = self.plan
+        self.stored_plan: FinalPlan | None = None
         """Unlike `plan`, this is never one that only another party has named."""
+        self.load_plan()
+
+    def load_plan(self) -> None:
+        """Call after each synchronization too. Until then, a damaged chain has no setup record."""
+        if self.stored_plan is None and (setup := self._ledger.get_latest("setup")) is not None:
+            plan = self._read_plan(self._get_setup_hash())
+            if not RunRules(get_setup_version(setup)).has_tagged_plans:
+                plan = plan or self._read_plan(None)  # Release 0.3.0 used no key.
+            self.plan, self.stored_plan = plan or self.plan, plan
 
     def find_counts(self, layout: RunLayout, step: int, debts: Sequence[int]) -> list[int] | None:
         """Return the step's final row counts, unless the job forbids them."""

@@ -144,6 +144,7 @@ class PeerSession:
             )
         if node.options.job.training.straggler_policy == "defer":
             await node.final_plan.wait_for_writes()
+            node.final_plan.load_plan()
         self._admission.handle_failure_reports()
         options, model = self._load_setup_version()
         node.shutdown.record_synchronization()
