@@ -187,6 +187,35 @@ def test_failed_check_at_the_lower_ranked_coordinator_ends_the_run():
         assert all("clear-failure" in errors[name] for name in SERVER_NAMES)
 
 
+def test_last_round_of_a_copy_keeps_the_payloads_that_a_checkpoint_replaces():
+    """Each round ends at a new checkpoint, whose pruning precedes the next round's requests."""
+    send_snapshot, results = LogSender._send_snapshot, []
+
+    async def send_until_checkpoint(sender, link, snapshot):
+        is_last_round, ledger = sender._is_synchronous, sender._ledger
+        await asyncio.sleep(0.2)
+        results.append(await send_snapshot(sender, link, snapshot))
+        min_index = ledger.record_count
+        while not is_last_round and (
+            ledger.head.kind != "checkpoint" or ledger.head.index < min_index
+        ):
+            await asyncio.sleep(0.001)
+        return results[-1]
+
+    with start_run(standby_names=("helper",)) as run:
+        run.advance_by(3)
+        run.lose_node("helper.1", "kill")
+        run.advance_by(3)
+        with mock.patch.object(LogSender, "_send_snapshot", send_until_checkpoint):
+            run.restart_node("helper.1")
+            run.run_for(0.01)
+            run.wait_until(
+                lambda: not all(results) or run.get_status("helper.1").state == "standby"
+            )
+        assert len(results) > 1
+        assert all(results)
+
+
 def test_standby_with_slow_fsyncs_is_admitted():
     """Each call on a thread takes 0.9 s. A term or a vote that the event loop stored would too."""
     store_value, caller_names = RunStateFile.store_value, []

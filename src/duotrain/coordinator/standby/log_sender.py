@@ -210,6 +210,8 @@ class LogSender:
             self.is_blocked, lag = False, self._ledger.record_count - self._next_index
             if not MAX_ADMISSION_LAG_COUNT < lag < MAX_LAG_RATIO * previous_lag:
                 self._is_synchronous = True
+                if lag:  # A checkpoint among those records can still prune their payloads.
+                    await self._reader.pin_payloads()
                 return await self._send_snapshot(link, self._create_snapshot())
             previous_lag = lag
 
