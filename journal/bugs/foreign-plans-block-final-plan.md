@@ -12,7 +12,7 @@ Letting the helper vouch for a final plan was rejected: a deviating helper could
 
 **Second fix.** [A further case](../standby-elsewhere.md) showed the same stop with another run's `final-plan.v1` at either server: it insisted on that plan, and the banks had unmasked another.
 The setup record's hash is now the key of that file's checksum. Appending the hash would have changed the documented layout. A coordinator that starts without its setup record
-ignores the file, as after a disk loss; the banks and the other server still have the plan.
+[reads the file after its synchronization](final-plan-ignored-with-damaged-chain.md).
 
 **Cost.** 34 bytes per entry.
 

@@ -1,6 +1,6 @@
 # A second copy of a standby was not refused
 
-**Status.** Fixed after 0c1e8b0, except for one open case.
+**Status.** Fixed after 0c1e8b0.
 
 **Found by.** The independent `standby` test.
 
@@ -14,11 +14,18 @@
 When two processes compete, replica 0 now dials the standby's address and keeps the process that answers there. Refusing every process that does not answer
 would also exclude a restarted standby behind a one-way firewall.
 
-**Cost.** One connection per conflict. The copy shows `standby` until the first returns.
+**Cost.** One connection per conflict.
 
-**Open.** [A further case](../standby-elsewhere.md): replica 0 is cut off together with a copy, and links with it while the banks elect the first standby. Both are then active, and the other server's chain keeps them from forking.
-If the first standby then stops and the other server loses its disk, the halt advises a rewind: from step 551 to 284 on real processes. A restart with the first standby instead of the copy kept every record.
-Replica 0 receives the same messages as when the first standby's disk is lost and its machine replaced, where that advice is right. Only a dial of the standby's address could tell the two apart,
-and requiring it would withhold every rewind behind a one-way firewall. No code was tried. `test_second_copy_of_a_standby_confirms_no_loss_of_records_that_the_first_has` is expected to fail.
+**Third symptom.** [A further case](../standby-elsewhere.md) and an independent test of it showed two worse results of that admission, because a link lets a replaced replica 0 continue without votes.
 
-**Test.** `tests/simulation/test_standby_copy.py::test_second_copy_of_a_standby_is_refused` and `test_second_copy_of_a_standby_is_refused_while_the_first_is_cut_off`.
+- The first standby takes over and stops, and the other server loses its disk. The halt advised a rewind from step 551 to 284.
+- Both standbys take over and stop, the banks lose their disks, and each replica 0 starts with a copy. In two of two runs on real processes, training continued without a warning and replaced about 150 confirmed steps. Without the copies, it waited.
+
+**Third fix.** Replica 1 repeats its hello once replica 0 or another party has connected to its process, and only then do the two link. Replica 0 dials the standby's address if that hello is late, and refuses the copy if another process answers.
+Behind a one-way firewall, the banks' connections suffice. A dial by replica 1 itself was rejected, because a copy's own consortium file can name the copy's address. The second case then waited, and kept every record when the first standbys returned.
+
+**Its cost.** One more message per link. A new standby process links after its first inbound connection, which replica 0 begins after 0.05 s.
+
+**Limit.** A copy that takes the standby's address sends and receives the same messages as a machine that replaces a lost one, so no party can tell the two apart.
+
+**Test.** `pytest tests/simulation/test_standby_copy.py -k second_cop`.
