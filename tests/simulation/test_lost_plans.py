@@ -84,7 +84,8 @@ def test_final_plan_of_another_run_does_not_block_the_open_step(monkeypatch, nam
 
 @pytest.mark.parametrize("name", SERVER_NAMES)
 def test_server_that_has_lost_only_its_chain_keeps_the_last_copy_of_the_final_plan(name):
-    with start_run(straggler_policy="defer", step_count=60) as run:
+    edits = apply_edits([FORGET_UNMASKED_PLAN])
+    with edits, start_run(straggler_policy="defer", step_count=60) as run:
         wait_for_uncommitted_sum(run)
         step = run.step
         for server_name in SERVER_NAMES:
@@ -94,8 +95,7 @@ def test_server_that_has_lost_only_its_chain_keeps_the_last_copy_of_the_final_pl
                 node.image = DiskImage()
             node.image.write_file(FINAL_PLAN_FILE_NAME, content if server_name == name else b"")
             run.cut_link(f"{server_name}/worker-0", "bank-000.0", is_reset=True)
-        with apply_edits([FORGET_UNMASKED_PLAN]):
-            run.run_for(30)
+        run.run_for(30)
         assert run.step == step
         run.world.network.blocked_until.clear()
         run.check_end()
