@@ -282,6 +282,7 @@ class Approver:
             slot_count=settings.policy.max_concurrent_runs,
             consents=settings.policy.list_consents() if settings.role == "silo" else (),
             private_seed=seed,
+            dataset=run.submission.dataset if is_private_training else None,
             warm_start=warm_start.digest if warm_start else "",
             max_private_runs=settings.policy.max_private_runs if is_automatic else None,
             departed_silos=self._list_departed_silos(run, proposal),

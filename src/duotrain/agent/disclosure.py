@@ -1,9 +1,9 @@
 """The rules on what a bank's private runs disclose together. Its approvals are the only record.
 
 Two private runs are *related* if a submitter can choose them so that their results differ by a few
-rows. The rules cover equal or nearly equal initial weights: those of one seed, of one starting
-model, or of a model that another run has barely moved. The last case covers every warm start on the
-dataset of another private run. journal/bugs/runs-with-different-seeds-subtract.md has an open case.
+rows. That holds for equal initial weights, from one seed or one starting model. It also holds for
+any two runs on one dataset, because a model can be nearly independent of its seed at any learning
+rate. See journal/bugs/runs-with-different-seeds-subtract.md.
 """
 
 from collections import defaultdict
@@ -84,7 +84,8 @@ class PrivateRuns:
         if warm_starts.count(None) == 1:  # Two approvals of release 0.3.0 stand as they were made.
             index = warm_starts.index(None)
             warm_starts[index] = self._read_warm_start((approval, other)[index].run_id)
-        datasets = {self._get_dataset(approval.run_id), self._get_dataset(other.run_id)}
+        stated_datasets = approval.dataset, other.dataset
+        datasets = {each.dataset or self._get_dataset(each.run_id) for each in (approval, other)}
         if seeds == (EVALUATION_SEED, EVALUATION_SEED):
             return (
                 f"this private run follows the evaluation {other.run_id}, and the difference of "
@@ -96,8 +97,8 @@ class PrivateRuns:
             relation = f"repeats the seed of run {other.run_id}"
         elif warm_starts[0] and warm_starts[0] == warm_starts[1]:
             relation = f"starts from the same model as run {other.run_id}"
-        elif any(warm_starts) and (len(datasets) == 1 or None in datasets):
-            relation = f"has the dataset of run {other.run_id}, one of the two is a warm start"
+        elif any(stated_datasets) and (len(datasets) == 1 or None in datasets):
+            relation = f"has the dataset of run {other.run_id}"
         else:
             return ""
         return (

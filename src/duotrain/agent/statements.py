@@ -85,12 +85,13 @@ class Amendment(_Statement, frozen=True, kw_only=True, tag="amendment"):
 class Approval(_Statement, frozen=True, kw_only=True, tag="approval"):
     """Approves the submission or amendment `proposal_id`, whose ID binds its whole content.
 
-    The run may use a slot below `slot_count`. A bank states its `consents`, and the seed and
-    `warm_start` of a private run, so that its own approvals are the complete record of what it has
-    disclosed. `repeat_count` is the number of related runs of which its operator knew, and
+    The run may use a slot below `slot_count`. A bank states its `consents`, and the seed, `dataset`
+    and `warm_start` of a private run, so that its own approvals are the complete record of what it
+    has disclosed. `repeat_count` is the number of related runs of which its operator knew, and
     `max_private_runs` is the limit under which an automatic approval was made. `warm_start` is
-    empty without one, and None in an approval of release 0.3.0. An approval of an amendment has
-    in `departed_silos` the run's banks that the party's consortium file no longer lists.
+    empty without one, and None in an approval of release 0.3.0, like `dataset`. An approval of an
+    amendment has in `departed_silos` the run's banks that the party's consortium file no longer
+    lists.
     """
 
     run_id: Id
@@ -99,6 +100,7 @@ class Approval(_Statement, frozen=True, kw_only=True, tag="approval"):
     slot_count: SlotCount = 1
     consents: tuple[Text, ...] = ()
     private_seed: int | None = None
+    dataset: DatasetName | None = None
     warm_start: Annotated[str, Meta(pattern=r"\A([0-9a-f]{64})?\Z")] | None = None
     repeat_count: Count = 0
     max_private_runs: Annotated[int, Meta(ge=0)] | None = None

@@ -6,6 +6,7 @@ only public values. class_minimums.py compares the counts that are not public.
 
 import functools
 import math
+from collections.abc import Iterable
 from itertools import pairwise
 from typing import NamedTuple
 
@@ -16,6 +17,7 @@ from duotrain.config.job import (
     FocalSpec,
     Job,
     LinearSpec,
+    MseSpec,
     ReluSpec,
     SgdSpec,
     TrainingSpec,
@@ -35,6 +37,15 @@ MAX_ROW_UPDATE = 0.25
 
 _MAX_SGD_DEPTH = 2
 """Linear layers before a ReLU. See journal/bugs/deep-unit-shows-row.md."""
+_MIN_NORMALIZED_RATE = 0.5
+"""Below it, an adaptive optimizer counts as SGD. The same file has the measurements."""
+_MAX_GRADIENT_RATIO = 12
+"""The largest gradient over eps that counts, so that a tiny eps does not allow a tiny rate."""
+_MIN_WIDTH_PER_DEPTH = 4
+"""A seed search can find a narrower hidden layer whose units are all nearly inactive."""
+_LAYER_GAIN = 6**-0.5
+"""The factor by which a linear layer with initial weights and its ReLU scale a gradient."""
+_RATE_SAMPLE_COUNT = 64
 _ROWS_PER_INPUT = 4
 _SEGMENT_COUNT = 512
 _STEP_RESOLUTION = 16
@@ -110,7 +121,7 @@ def describe_shortfall(
                 f"with loss.alpha = {loss.alpha:g}, {subject} has no row of one class, which is "
                 f"below the minimum of {MIN_CLASS_ROW_COUNT:,}"
             )
-        if (setting := _find_inactive_unit_cause(job)) and MIN_CLASS_ROW_COUNT:
+        if (setting := _find_inactive_unit_cause(job, bound.step)) and MIN_CLASS_ROW_COUNT:
             return (
                 f"with {setting}, a ReLU unit of {subject} may be active for a single row, which "
                 f"is below the minimum of {MIN_CLASS_ROW_COUNT:,}"
@@ -118,23 +129,66 @@ def describe_shortfall(
     return None
 
 
-def _find_inactive_unit_cause(job: Job) -> str | None:
+def _find_inactive_unit_cause(job: Job, step: int) -> str | None:
     """Return the setting under which a server's ReLU units may start nearly inactive.
 
     A unit's change sums only the rows that activate it, so no count of the job's rows bounds it.
     With random weights and centered inputs, a unit starts active for about half of the rows.
     Each further layer adds an offset, and SGD's update is proportional to the unit's inputs.
+    If a whole layer is nearly inactive, every earlier trained layer's change sums only its rows.
     """
-    indexes = [index for index, spec in enumerate(job.model.server) if isinstance(spec, ReluSpec)]
+    server = job.model.server
+    indexes = [index for index, spec in enumerate(server) if isinstance(spec, ReluSpec)]
     if not indexes:
         return None
     if job.model.warm_start is not None:
         return "model.warm_start"
-    layers = *(spec for _, spec, _ in job.iterate_silo_layers()), *job.model.server[: indexes[-1]]
-    depth = sum(isinstance(spec, LinearSpec) for spec in layers)
-    if depth > _MAX_SGD_DEPTH and isinstance(job.training.optimizer, SgdSpec):
-        return f"sgd instead of adamw and {depth} linear layers before a relu"
+    frozen_widths = _list_linear_widths(spec for _, spec, _ in job.iterate_silo_layers())
+    depth = len(frozen_widths + _list_linear_widths(server[: indexes[-1]]))
+    hidden_widths = _list_linear_widths(server[:-1])
+    if depth > _MAX_SGD_DEPTH:
+        if isinstance(job.training.optimizer, SgdSpec):
+            return f"sgd instead of adamw and {depth} linear layers before a relu"
+        total_rate = _compute_normalized_rate(job, step, frozen_widths + hidden_widths)
+        if total_rate < _MIN_NORMALIZED_RATE:
+            return (
+                f"{depth} linear layers before a relu and a normalized rate of {total_rate:.2g} "
+                f"instead of at least {_MIN_NORMALIZED_RATE:g} (raise optimizer.lr or "
+                "max_grad_norm, or lower optimizer.eps)"
+            )
+    for layer_depth, width in enumerate(hidden_widths, len(frozen_widths) + 1):
+        if len(hidden_widths) > 1 and width < (min_width := _MIN_WIDTH_PER_DEPTH * layer_depth):
+            return f"out_features = {width} instead of {min_width} in linear layer {layer_depth}"
     return "data.standardize = false" if job.data.numeric and not job.data.standardize else None
+
+
+def _list_linear_widths(specs: Iterable[object]) -> list[int]:
+    return [spec.out_features for spec in specs if isinstance(spec, LinearSpec)]
+
+
+def _compute_normalized_rate(job: Job, step: int, hidden_widths: list[int]) -> float:
+    """Return the sum of the learning rates, times one row's gradient of a weight, divided by eps.
+
+    An adaptive optimizer is SGD for gradients below eps. At a low rate, the layers before a unit
+    also stay near their public initial weights, so that the unit's change can be inverted.
+    The gradient is an estimate for the initial weights and a row of the lighter class.
+    """
+    training, loss = job.training, job.model.loss
+    weights = [1.0]
+    if isinstance(loss, BceSpec):
+        weights.append(loss.pos_weight)
+    elif isinstance(loss, FocalSpec):
+        factor = 0.5**loss.gamma * (1 + loss.gamma * math.log(2))  # Relative to bce at logit 0.
+        weights = [factor * loss.alpha, factor * (1 - loss.alpha)]
+    elif isinstance(loss, MseSpec):
+        weights.append(max(1.0, 1 / loss.target_std))
+    clip_factor = min(1.0, (training.max_grad_norm or math.inf) / max(weights))
+    layer_gain = _LAYER_GAIN ** len(hidden_widths) / math.sqrt(max(hidden_widths))
+    gradient = min(weights) * clip_factor * layer_gain / training.batch_size
+    steps = np.linspace(1, step, _RATE_SAMPLE_COUNT).round().astype(int).tolist()
+    rates = [compute_learning_rate(training, training.get_total_step(item)) for item in steps]
+    gain = min(gradient / UpdateRule(training).eps, _MAX_GRADIENT_RATIO)
+    return step * sum(rates) / len(rates) * gain
 
 
 def get_earliest_end_step(job: Job) -> int:

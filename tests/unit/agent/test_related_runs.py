@@ -31,7 +31,8 @@ def decide_run(files, store, approver, seed, dataset="january", warm_start=None)
         (("january", FIRST_MODEL), ("january", SECOND_MODEL), "has the dataset"),
         (("january", None), ("january", FIRST_MODEL), "has the dataset"),
         (("january", FIRST_MODEL), ("january", None), "has the dataset"),
-        (("january", None), ("january", None), None),
+        (("january", None), ("january", None), "has the dataset"),
+        (("january", None), ("february", None), None),
         (("january", None), ("february", FIRST_MODEL), None),
         (("january", FIRST_MODEL), ("february", SECOND_MODEL), None),
     ],
@@ -45,7 +46,6 @@ def test_related_warm_start_waits_for_the_operator(files, store, first, second, 
     assert not any(map(approver.find_disclosure_conflict, store.index.list_runs()))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="different seeds count as unrelated")
 def test_run_with_another_seed_and_one_more_step_waits_for_the_operator(files, store):
     approver = Approver(files.load_settings(ALPHA), store)
     job = (
@@ -59,7 +59,32 @@ def test_run_with_another_seed_and_one_more_step_waits_for_the_operator(files, s
         text = job.format(seed, step_count)
         run_id = submit_private_run(files, store, approver, seed, job=text, dataset="january")
         reason = approver._decide_by_policy(store.index.find_run(run_id))
-    assert reason
+    assert "has the dataset" in reason
+
+
+def test_runs_that_an_earlier_release_approved_on_one_dataset_stay_approved(files, store):
+    approver = Approver(files.load_settings(ALPHA), store)
+    for seed in 1, 2:
+        run_id = submit_private_run(files, store, approver, seed, dataset="january")
+        publish_approvals(files, store, run_id, run_id, [ALPHA], private_seed=seed)
+    approve_runs(approver, publish_statement(files, store, Amendment(party=ALPHA, run_id=run_id)))
+    assert decide_run(files, store, approver, 3, "february")[1] == ""
+    run_id, reason = decide_run(files, store, approver, 4)
+    assert "has the dataset" in reason
+    assert not any(map(approver.find_disclosure_conflict, store.index.list_runs()))
+    approve_runs(approver, run_id)
+    assert not any(map(approver.find_disclosure_conflict, store.index.list_runs()))
+
+
+@pytest.mark.parametrize("dataset", ["january", "february"])
+def test_withheld_approval_conflicts_only_on_its_dataset(files, store, dataset):
+    approver = Approver(files.load_settings(ALPHA), store)
+    run_id, _ = decide_run(files, store, approver, 1)
+    ids = {"run_id": "a" * 40, "proposal_id": "a" * 40}
+    withheld = Approval(party=ALPHA, private_seed=2, dataset=dataset, warm_start="", **ids)
+    publish_statement(files, store, withheld)
+    conflict = approver.find_disclosure_conflict(store.index.find_run(run_id))
+    assert ("has the dataset" in conflict) == (dataset == "january")
 
 
 def test_run_that_is_related_to_two_unrelated_runs_stays_approved(files, store):
@@ -94,7 +119,7 @@ def test_lowered_limit_keeps_an_earlier_approval(files, store):
     files.write_policy(ALPHA, max_private_runs=0)
     approver = Approver(files.load_settings(ALPHA), store)
     assert approver.find_disclosure_conflict(store.index.find_run(run_id)) == ""
-    assert "max_private_runs = 0" in decide_run(files, store, approver, 2)[1]
+    assert "max_private_runs = 0" in decide_run(files, store, approver, 2, "february")[1]
 
 
 def test_sweep_of_a_frozen_module_has_random_seeds(tmp_path):

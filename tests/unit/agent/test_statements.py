@@ -188,6 +188,7 @@ def test_automatic_approval_counts_private_runs_and_checks_the_parties(files):
     approver = Approver(alpha, store)
 
     def decide(seed, submitter=alpha, **fields):
+        fields = {"dataset": "january"} | fields
         submission = msgspec.structs.replace(create_submission(submitter), **fields)
         store.publish_statements(submitter, [submission])
         run = store.index.list_runs()[-1]
@@ -202,8 +203,9 @@ def test_automatic_approval_counts_private_runs_and_checks_the_parties(files):
     assert decide(1) == ""
     first_id = store.index.list_runs()[-1].id
     assert "repeats the seed" in decide(1)
-    assert decide(2) == ""
-    assert "max_private_runs" in decide(3)
+    assert "has the dataset" in decide(2)
+    assert decide(2, dataset="february") == ""
+    assert "max_private_runs" in decide(3, dataset="march")
     assert decide(None) == ""
     assert [each.private_seed for each in store.index.own_approvals] == [1, 2, None]
     assert approver.find_disclosure_conflict(store.index.find_run(first_id)) == ""

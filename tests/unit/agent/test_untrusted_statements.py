@@ -114,14 +114,15 @@ def test_withheld_approval_stops_a_private_run(
 ):
     files.write_policy(ALPHA, max_private_runs=1)
     approver = Approver(files.load_settings(ALPHA), store)
-    run_id = submit_private_run(files, store, approver, seed=1)
+    run_id = submit_private_run(files, store, approver, seed=1, dataset="january")
     if is_automatic:
         approver._decide_by_policy(store.index.find_run(run_id))
     else:
         approve_runs(approver, run_id)
     assert approver.find_disclosure_conflict(store.index.find_run(run_id)) == ""
     ids = {"run_id": WITHHELD_RUN_ID, "proposal_id": WITHHELD_RUN_ID}
-    withheld = Approval(party=ALPHA, is_automatic=is_automatic, private_seed=withheld_seed, **ids)
+    fields = {"is_automatic": is_automatic, "private_seed": withheld_seed, "dataset": "february"}
+    withheld = Approval(party=ALPHA, **fields, **ids)
     publish_statement(files, store, withheld)
     assert expected_text in approver.find_disclosure_conflict(store.index.find_run(run_id))
 

@@ -132,7 +132,7 @@ def test_units_that_may_start_inactive_need_consent(hidden_widths):
         assert describe_shortfall(job, 0, ROW_COUNT) is None
 
 
-LINEAR, RELU = {"type": "linear", "out_features": 8}, {"type": "relu"}
+LINEAR, RELU = {"type": "linear", "out_features": 16}, {"type": "relu"}
 
 
 @pytest.mark.parametrize(
@@ -159,16 +159,64 @@ def test_relu_after_three_layers_needs_consent_with_sgd(silo, server, is_refused
             check_gradient_sharing(model, False)
 
 
+@pytest.mark.parametrize(
+    "settings",
+    [
+        {"optimizer": {"type": "adamw", "eps": 1e-3}},
+        {"optimizer": {"type": "adamw", "lr": 1e-5}},
+        {"optimizer": {"type": "adamw", "lr": 1e-5, "eps": 1e-6}, "max_grad_norm": 1e-3},
+        {"max_grad_norm": 1e-3},
+        {"loss": {"type": "bce", "pos_weight": 1e-3}},
+        {"loss": {"type": "focal", "alpha": 0.1, "gamma": 8}},
+        {"loss": {"type": "mse", "target_std": 1e-3}, "max_grad_norm": 1.0},
+        {"schedule": {"type": "constant", "warmup_steps": 10**6}, "steps": 10**6},
+    ],
+)
+def test_adaptive_optimizer_at_a_low_normalized_rate_counts_as_sgd(settings):
+    settings = {"optimizer": {"type": "adopt"}} | settings
+    assert "normalized rate" in describe_shortfall(create_job(4, [64] * 3, **settings), 1000, None)
+    assert describe_shortfall(create_job(4, [64] * 2, **settings), 1000, None) is None
+
+
+@pytest.mark.parametrize("optimizer", ["adam", "adamw", "adopt"])
+@pytest.mark.parametrize("hidden_widths", [(64, 64, 32), (128, 64, 16), (256, 128, 64), (16, 8)])
+@pytest.mark.parametrize("clipping", [{}, {"max_grad_norm": 1.0}])
+def test_default_adaptive_optimizer_needs_no_consent(optimizer, hidden_widths, clipping):
+    job = create_job(64, hidden_widths, optimizer={"type": optimizer}, batch_size=4096, **clipping)
+    check_gradient_sharing(SplitModel(job), False)
+
+
+@pytest.mark.parametrize(
+    ("hidden_widths", "optimizer", "min_width"),
+    [
+        ((64, 1), "sgd", 8),
+        ((64, 7), "adamw", 8),
+        ((3, 64), "adamw", 4),
+        ((64, 64, 32, 1), "adamw", 16),
+    ],
+)
+def test_narrow_hidden_layer_needs_consent(hidden_widths, optimizer, min_width):
+    job = create_job(64, hidden_widths, optimizer={"type": optimizer})
+    with pytest.raises(ConfigError, match=rf"instead of {min_width} in linear layer.*sharing"):
+        check_gradient_sharing(SplitModel(job), False)
+    widths = [max(width, min_width) for width in hidden_widths]
+    job = create_job(64, widths, optimizer={"type": optimizer})
+    check_gradient_sharing(SplitModel(job), False)
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no rule counts a unit's active rows")
-def test_later_unit_that_one_row_activates_needs_consent():
-    """The clipped gradients are below eps, so each update is proportional to its gradient."""
-    optimizer = {"type": "adamw", "lr": 1e-5, "eps": 1e-6}
-    job = create_job(16, (64, 64, 64, 256), optimizer=optimizer, max_grad_norm=1e-3)
+@pytest.mark.parametrize(
+    ("hidden_widths", "optimizer", "seed"),
+    [((128, 128), "sgd", 1043), ((64, 64, 64, 256), "adamw", 0)],
+)
+def test_later_unit_that_one_row_activates_needs_consent(hidden_widths, optimizer, seed):
+    job = create_job(16, hidden_widths, optimizer={"type": optimizer})
+    job = msgspec.structs.replace(job, seed=seed)
     layout = FloatModel(job).layout
     tensors = layout.to_tensors(layout.create_initial_weights(job.seed))
-    active_counts = np.zeros(256, int)
+    active_counts = np.zeros(hidden_widths[-1], int)
     for values in np.random.default_rng(0).normal(size=(10, ROW_COUNT // 10, 16)):
-        for name in "server.0", "server.2", "server.4", "server.6":
+        for name in (f"server.{2 * index}" for index in range(len(hidden_widths))):
             values = np.maximum(values @ tensors[f"{name}.weight"].T + tensors[f"{name}.bias"], 0)
         active_counts += (values > 0).sum(axis=0)
     assert 1 not in active_counts or describe_shortfall(job, 1000, ROW_COUNT)
