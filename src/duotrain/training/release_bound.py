@@ -35,7 +35,7 @@ MIN_CLASS_ROW_COUNT = 250
 MAX_ROW_UPDATE = 0.25
 """Above it, one row can replace a hidden unit's weights, whatever the number of rows."""
 
-_MAX_SGD_DEPTH = 2
+_MAX_SGD_DEPTH = 1
 """Linear layers before a ReLU. See journal/bugs/deep-unit-shows-row.md."""
 _MIN_NORMALIZED_RATE = 0.5
 """Below it, an adaptive optimizer counts as SGD. The same file has the measurements."""

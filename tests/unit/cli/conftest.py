@@ -1,9 +1,11 @@
 """Fixtures for the command-line tests."""
 
+import math
 from typing import NamedTuple
 
 import pytest
 
+from duotrain.cli import display
 from duotrain.cli.main import run_command
 
 
@@ -24,6 +26,8 @@ class Outcome(NamedTuple):
 def invoke(capsys, monkeypatch, tmp_path):
     """Run a command in this process, with tmp_path as the working directory."""
     monkeypatch.chdir(tmp_path)
+    # On a loaded machine, a progress line would precede the error in stderr.
+    monkeypatch.setattr(display, "PLAIN_PROGRESS_INTERVAL_SECONDS", math.inf)
 
     def invoke_command(*arguments):
         exit_status = run_command([str(argument) for argument in arguments])

@@ -52,7 +52,10 @@ def test_job_without_silo_weights_needs_no_option(
     invoke, create_consortium, tmp_path, layers, loss
 ):
     model = layers | {"loss": {"type": loss}}
-    create_workspace(tmp_path, job={"model": model} | MINIMAL_TRAINING)
+    training = MINIMAL_TRAINING["training"]
+    if "freeze_silo" in layers:  # With sgd, a relu after a second linear layer needs consent.
+        training = training | {"optimizer": {"type": "adamw"}}
+    create_workspace(tmp_path, job={"model": model, "training": training})
     create_consortium()
     assert invoke("check", *ARGUMENTS, "--offline").exit_status == 0
 

@@ -139,14 +139,16 @@ LINEAR, RELU = {"type": "linear", "out_features": 16}, {"type": "relu"}
     ("silo", "server", "is_refused"),
     [
         ([], [LINEAR] * 3, False),
-        ([], [LINEAR, RELU] * 2 + [LINEAR], False),
+        ([], [LINEAR, RELU, LINEAR], False),
+        ([], [LINEAR, RELU] * 2 + [LINEAR], True),
+        ([LINEAR, RELU], [LINEAR, RELU], True),
         ([LINEAR, RELU] * 3, [], False),
         ([], [LINEAR, RELU] * 3, True),
         ([], [LINEAR] * 3 + [RELU], True),
         ([LINEAR, RELU] * 2, [LINEAR, RELU], True),
     ],
 )
-def test_relu_after_three_layers_needs_consent_with_sgd(silo, server, is_refused):
+def test_relu_after_two_layers_needs_consent_with_sgd(silo, server, is_refused):
     for optimizer in "sgd", "adamw":
         table = msgspec.to_builtins(create_job(optimizer={"type": optimizer}))
         server_layers = [*server, LINEAR | {"out_features": 1}]
@@ -175,7 +177,7 @@ def test_relu_after_three_layers_needs_consent_with_sgd(silo, server, is_refused
 def test_adaptive_optimizer_at_a_low_normalized_rate_counts_as_sgd(settings):
     settings = {"optimizer": {"type": "adopt"}} | settings
     assert "normalized rate" in describe_shortfall(create_job(4, [64] * 3, **settings), 1000, None)
-    assert describe_shortfall(create_job(4, [64] * 2, **settings), 1000, None) is None
+    assert describe_shortfall(create_job(4, [64], **settings), 1000, None) is None
 
 
 @pytest.mark.parametrize("optimizer", ["adam", "adamw", "adopt"])
@@ -189,7 +191,7 @@ def test_default_adaptive_optimizer_needs_no_consent(optimizer, hidden_widths, c
 @pytest.mark.parametrize(
     ("hidden_widths", "optimizer", "min_width"),
     [
-        ((64, 1), "sgd", 8),
+        ((64, 1), "adopt", 8),
         ((64, 7), "adamw", 8),
         ((3, 64), "adamw", 4),
         ((64, 64, 32, 1), "adamw", 16),
@@ -204,12 +206,7 @@ def test_narrow_hidden_layer_needs_consent(hidden_widths, optimizer, min_width):
     check_gradient_sharing(SplitModel(job), False)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no rule counts a unit's active rows")
-@pytest.mark.parametrize(
-    ("hidden_widths", "optimizer", "seed"),
-    [((128, 128), "sgd", 1043), ((64, 64, 64, 256), "adamw", 0)],
-)
-def test_later_unit_that_one_row_activates_needs_consent(hidden_widths, optimizer, seed):
+def check_inactive_unit_needs_consent(hidden_widths, optimizer, seed):
     job = create_job(16, hidden_widths, optimizer={"type": optimizer})
     job = msgspec.structs.replace(job, seed=seed)
     layout = FloatModel(job).layout
@@ -220,6 +217,15 @@ def test_later_unit_that_one_row_activates_needs_consent(hidden_widths, optimize
             values = np.maximum(values @ tensors[f"{name}.weight"].T + tensors[f"{name}.bias"], 0)
         active_counts += (values > 0).sum(axis=0)
     assert 1 not in active_counts or describe_shortfall(job, 1000, ROW_COUNT)
+
+
+def test_second_layers_unit_that_one_row_activates_needs_consent_with_sgd():
+    check_inactive_unit_needs_consent((128, 128), "sgd", 1043)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no rule counts a unit's active rows")
+def test_later_unit_that_one_row_activates_needs_consent():
+    check_inactive_unit_needs_consent((64, 64, 64, 256), "adamw", 0)
 
 
 def create_warmup_job(weight_decay, warmup_steps, **validation):
