@@ -85,4 +85,4 @@ The bound has since been extended to [duplicate rows](bugs/copies-met-the-class-
 [outlier targets](bugs/outlier-target-showed-its-row.md).
 
 The measurements above include warm starts of models with hidden layers. Since 7e825f26 those need consent, and the search no longer draws them.
-The same holds for [narrow layers, and three hidden layers with `sgd` or a low normalized rate](bugs/deep-unit-shows-row.md).
+The same holds for [narrow layers, and several hidden layers with `sgd` or a low normalized rate](bugs/deep-unit-shows-row.md).

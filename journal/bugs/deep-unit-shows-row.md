@@ -1,6 +1,6 @@
 # A unit of a deep layer showed exact rows without consent
 
-**Status.** Fixed for narrow layers, and for three or more hidden layers with `sgd` or a low rate. Open for `sgd` with two hidden layers and a selected seed, and no rule counts a unit's active rows.
+**Status.** Fixed for narrow layers, and for several hidden layers with `sgd` or a low rate. Open with an adaptive optimizer, because no rule counts a unit's active rows.
 
 **Found by.** The independent `secrecy` test of 0.4.0.
 
@@ -16,8 +16,10 @@
 **Cause.** As [after a warm start](inactive-unit-shows-row.md), a unit's change sums only the rows that activate it. A later layer's inputs are not centered, so a unit can start active
 for one row. If a layer has only such units, the first layer's change is those rows too. The boundary search tests only the first layer's change, and has no narrow later layer.
 
-**Fix.** With `sgd`, a server ReLU after three or more linear layers needs consent. Of 40 seeds, 4 and 2 gave the layers 64, 64, 32 a unit with exactly one active row, on 64 and 16 columns.
-None did for eight shapes with one or two layers.
+**Fix.** With `sgd`, a server ReLU after two or more linear layers needs consent. Of 40 seeds, 4 and 2 gave the layers 64, 64, 32 a unit with exactly one active row, on 64 and 16 columns.
+None did for eight shapes with one or two layers, so the first rule allowed two. That was wrong: of the first 1,590 seeds of the layers 128, 128 on 16 columns, 18 had a unit that at most one row of the selecting bank activates.
+Three of those gave a row with a cosine of 1.0000 in `reference`. These were the selecting bank's own, which had over half of the rows. Another gave another bank's row 0.978.
+The rule on the rate below now also starts at two layers, although it was measured only with four.
 
 The expectation for the rest was that one condition, gradients far above `eps`, stops both attacks. It stops neither alone, so there are two further rules. All figures are from `reference`, on 110,000 rows with 8% fraud.
 
@@ -47,7 +49,7 @@ These are the highest cosines from inverting the first job's last layer, with `p
 The bold jobs need no consent. Each cell is the higher of `adamw` and `adopt` where both were run. Without the limit of 12, the job with 0.977 needed no consent.
 The boundary cannot be much stricter: `adopt`'s defaults with the recommended layers and 1,000 steps of 4,096 rows have a normalized rate of 2.
 
-**Cost.** Such a job needs other settings or consent. That includes 64, 32, 16, 8 as hidden layers, and a deep `adopt` job of few steps with large batches and wide layers, a focal loss or clipped class weights.
+**Cost.** Such a job needs other settings or consent. That includes the default optimizer with two hidden layers, or with one after a frozen layer, 64, 32, 16, 8 as hidden layers, and a deep `adopt` job of few steps with large batches and wide layers, a focal loss or clipped class weights.
 The recommended job has a normalized rate of 240.
 
 **Failed attempts** with a single rule, in `reference`:
@@ -58,11 +60,8 @@ The recommended job has a normalized rate of 240.
 | Treat a large `eps` like `sgd` | It covers the third job with `adamw` and `eps = 1`, which gave another bank's fraud row a cosine of 0.994. But `eps = 1e-6`, the default of `adopt`, gave 0.995 with `max_grad_norm = 0.001` and `lr = 1e-5` |
 | Refuse every deep model, or every seed that may give a nearly inactive unit | That refuses the recommended job, or some of its seeds |
 
-**Not covered.** The default `sgd` with the layers 128, 128 on 16 columns needs no consent. Of its first 1,590 seeds, 18 had a unit that at most one row of the selecting bank activates. Three of those gave a row with a cosine of 1.0000 in `reference`.
-These were the selecting bank's own, which had over half of the rows. Another gave another bank's row 0.978. `_MAX_SGD_DEPTH = 1` would cover it, but every job with two hidden layers and the default optimizer would then need consent.
-
-With any optimizer, a job without consent can have a unit that one row activates, and a better inversion may find that row, or its signs. The rate ignores row weights and a frozen PyTorch module's layers, and a selected seed can
+**Not covered.** With any optimizer, a job without consent can have a unit that one row activates, and a better inversion may find that row, or its signs. The rate ignores row weights and a frozen PyTorch module's layers, and a selected seed can
 make one unit's gradient far smaller than the estimate. The inversion was measured on one table, seed and shape, and the recommended job's deep units were not tested. A complete fix counts each unit's active rows on shares in every step, and was not built.
 
-**Test.** In `tests/unit/training/test_release_bound.py`: `test_relu_after_three_layers_needs_consent_with_sgd`, `test_narrow_hidden_layer_needs_consent` and
-`test_adaptive_optimizer_at_a_low_normalized_rate_counts_as_sgd`. `test_later_unit_that_one_row_activates_needs_consent`, now with the default `adamw`, is expected to fail.
+**Test.** In `tests/unit/training/test_release_bound.py`: `test_relu_after_two_layers_needs_consent_with_sgd`, `test_second_layers_unit_that_one_row_activates_needs_consent_with_sgd`, `test_narrow_hidden_layer_needs_consent` and
+`test_adaptive_optimizer_at_a_low_normalized_rate_counts_as_sgd`. `test_later_unit_that_one_row_activates_needs_consent`, with the default `adamw`, is expected to fail.
