@@ -91,6 +91,9 @@ class Term(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
     is_candidate: bool
     was_elected: bool
     min_current_record_count: int = 0
+    required_record_count: int = 0
+    ballot_number: int = 0
+    lost_ballot_number: int | None = None
 
 
 class RunEnd(msgspec.Struct, tag="RunEnded", forbid_unknown_fields=True):

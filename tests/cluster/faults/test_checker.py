@@ -24,6 +24,7 @@ from checker.deployment import Options, prepare_deployment
 from checker.history import History
 from checker.loopback import run_loopback
 from checker.records import RecordWriter, read_entries
+from duotrain.coordinator.standby.terms import StoredTerm
 
 FAULTS = [
     ("helper", "backup", 0),
@@ -492,6 +493,12 @@ def test_formats_accept_a_narrow_step_of_release_0_3_0(sum_bit_count):
     fields = [digest, 1, "step", 1, b"", digest, {}, [b"", b""], [1], [], [], 0, None, 0, None]
     record = msgspec.convert([*fields, sum_bit_count], formats.Record)
     assert record.sum_bit_count == sum_bit_count
+
+
+def test_formats_accept_every_field_of_a_stored_term():
+    stored_term = StoredTerm(3, True, True, 5, 4, 2, 1)
+    term = msgspec.msgpack.decode(msgspec.msgpack.encode(stored_term), type=formats.Term)
+    assert msgspec.structs.asdict(term) == stored_term._asdict()
 
 
 def test_record_resumes_after_an_incomplete_line(tmp_path):
