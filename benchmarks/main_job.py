@@ -11,8 +11,7 @@ on all of them. The orchestrator's first host prints the figures, and each silo 
         --orchestrator-hosts a1 a2 --helper-hosts b1 b2 --silo-hosts c1 c2 c3
     python benchmarks/main_job.py run WORK DEPLOYMENT --host a1
 
-Each host generates the data again, and NumPy's results depend on AVX-512. The expected digest is
-therefore right only if all hosts, including the one that prepares, have it or all lack it.
+Each host generates the data again.
 
 A deployment holds every party's private key, so it is for measurements only.
 """

@@ -63,11 +63,21 @@ because the last bank was late for its host.
 | 60 banks: that, with slow banks judged by the quartile | 92 | 641 | 89 |
 | 60 banks: 24 parts, BBR restarts, and sums at 1.25 times the rate instead of 1.15 (chosen) | 93 | 592 | 71 |
 
-Larger fragments were not kept, because the kernel now paces most bytes. The runs do not resolve the gain of the new test for slow banks, and the last bank's shortcut was not timed by itself.
+Larger fragments were not kept, because the kernel now paces most bytes. The runs do not resolve the gain of the new test for slow banks, and the last bank's shortcut was not timed by itself. [Later runs](release-rates.md#each-changes-gain) turned off each of them.
 
 ## Results
 
-7e98705e alternated with 0c1e8b0 on machines C, without the tracer. [Performance](../docs/performance.md#separate-machines) has the rates. The ratios include the 64-bit sums.
+7e98705e alternated with 0c1e8b0 on machines C, without the tracer. The ratios include the 64-bit sums. [Other machines](release-rates.md) later gave lower ones for `continental-200` and `mixed`.
+
+| Profile | 7e98705e | 0.3.0 | Median ratio |
+|---|---|---|---|
+| `continental-200` | 85, 93, 101 | 72, 74, 72 | **1.25** |
+| `continental` | 96, 96, 100 | 98, 101, 106 | **0.95** |
+| `mixed` | 232, 197, 219, 228, 242 | 227, 236, 221, 260, 244 | **0.99** |
+| `regional` | 294, 269, 299, 377, 297, 336, 350, 373, 354 | 324, 294, 294, 320, 345, 352, 362, 388, 440 | **0.96** |
+| `regional`, private | 467, 474, 480 | 410, 485, 468 | **1.03** |
+
+On one host, it made 895, 872 and 877, against 869, 907 and 887. With three banks at half speed, `continental` made 96, 89 and 99.
 
 | Profile | Ratio of each pair | Median | Required | Goal |
 |---|---|---|---|---|

@@ -107,3 +107,14 @@ Steps per minute on `regional`, with 8-core server machines, from commits before
 | 1 | 6 | 236 | 109 |
 | 2 | 8 | 301 | 156 |
 | 4 | 8 | 250 to 312 | 193 to 201 |
+
+## The first version and SPU
+
+`baseline` is commit 36d8af1, the first that ran the benchmark job. Commit c717f1a made 744, 762 and 778 on the benchmark job, in turn with:
+
+| System | Steps per minute | Median ratio |
+|---|---|---|
+| `baseline` | 502, 488, 522 | **1.49** |
+| SPU 0.9.5 ABY3, 3 servers with 10 threads each | 47, 50, 51 | **15.2** |
+
+SPU runs the server layers only, without TLS or durability.
