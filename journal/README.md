@@ -186,6 +186,7 @@ time, and [docs/](../docs) describes the product. [bugs/](bugs) has one entry pe
 - [The upgrades to 0.3.0 and 0.4.0, checked from a user's side](upgrade-check.md)
 - [An independent check of the promises](independent-check.md)
 - [The independent check of release 0.3.0](release-check.md)
+- [The last independent check of 0.4.0](last-independent-check.md)
 - [Independent review of messages, interleavings and fault tests](independent-review.md)
 - [Independent reading of the paths that are new since 6bd944d](independent-reading.md)
 - [A second reading of the last changes before 0.3.0](second-reading.md)
