@@ -2,7 +2,7 @@
 
 A tester who wrote none of the code recorded histories of real processes on the source of e119cb20. Each seed ran once.
 
-**Result.** No wrong answer, leak or reused randomness. One history [lost one step more than necessary](#failed-checks) in a rewind, which is a new bug.
+**Result.** No wrong answer, leak or reused randomness. One history [lost one step more than necessary](#failed-checks) in a rewind, which was [a new bug](bugs/restored-winner-discards-pending-record.md).
 An aimed run also reproduced the open bug [of a takeover and a restored helper](bugs/takeover-replaces-helpers-last-step.md).
 
 ## Method

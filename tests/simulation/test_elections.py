@@ -287,3 +287,31 @@ def test_restarted_coordinators_resolve_a_split_vote():
         for end_fault in heal_links, *end_faults:
             end_fault()
         run.advance_by(3, timeout_seconds=30)
+
+
+@pytest.mark.parametrize("is_helper_late", [False, True])
+def test_restored_winner_keeps_the_pending_record_of_the_others_backup(is_helper_late):
+    """The banks' votes are newer than all four backups, of which only one has the last record."""
+    names = (*SERVER_NAMES, *STANDBY_NAMES)
+    with start_run() as run:
+        begin_training(run)
+        errors, points = run.record_exits(), []
+        run.world.on_point = lambda process, point_name: points.append(point_name)
+        run.wait_until(lambda: "send ChainCommit" in points)
+        images = {name: run.nodes[name].get_image() for name in names}
+        record_count = run.count_records("orchestrator.1")
+        assert run.count_records("helper") == record_count
+        run.advance_by(2)
+        run.lose_node("orchestrator")
+        run.advance_by(2)
+        run.observe_failover = lambda failover: None  # The restore loses records.
+        heal_link = run.cut_links(["orchestrator"], ["orchestrator.1"])
+        heal_helper = run.cut_links(names[::2], names[1::2] * is_helper_late)
+        for name, image in images.items():
+            run.replace_disk(name, image)
+        run.run_for(8)
+        heal_link()
+        run.run_for(8 * is_helper_late)
+        heal_helper()
+        run.wait_until(lambda: any("duotrain rewind" in error for error in errors.values()))
+        assert all(f"continue from step {record_count}," in error for error in errors.values())

@@ -109,6 +109,7 @@ class ReplicaState(BaseMessage, frozen=True):
     """Each one's first message. The fields from chain to is_active rank the two, in order.
 
     was_linked: This process has been linked before, so its disk has not been restored since.
+        Otherwise a pending record that only the other has ranks before is_alone.
     is_handing_over: It prefers to follow. This ranks between was_elected and is_active.
     lacks_required_record: Its chain is shorter than the required_record_count of its votes. The
         other's pending record then ranks before is_alone.

@@ -3,6 +3,7 @@
 import itertools
 
 import pytest
+from msgspec.structs import replace
 
 from duotrain.coordinator.standby.terms import StoredTerm, TermMachine, outranks_replica
 from duotrain.protocol.standby_messages import ChainPosition, Vote
@@ -66,14 +67,16 @@ def test_winner_keeps_the_highest_required_record_count():
 @pytest.mark.parametrize("replica_index", [0, 1])
 @pytest.mark.parametrize("has_pending_record", [False, True])
 @pytest.mark.parametrize("required_record_count", [0, 6, 7])
+@pytest.mark.parametrize("was_linked", [False, True])
 def test_loser_leads_only_with_a_pending_record_that_the_winner_must_copy(
-    replica_index, has_pending_record, required_record_count
+    replica_index, has_pending_record, required_record_count, was_linked
 ):
     votes, term = [Vote(3, replica_index, required_record_count)], StoredTerm(3)
     winner = count_votes(replica_index, votes, term).create_state(ChainPosition(0, 6, b"", b""))
+    winner = replace(winner, was_linked=was_linked)
     position = ChainPosition(0, 6, b"", b"", has_pending_record)
     loser = count_votes(1 - replica_index, votes, term).create_state(position)
-    is_loser_expected = has_pending_record and required_record_count == 7
+    is_loser_expected = has_pending_record and (required_record_count == 7 or not was_linked)
     assert outranks_replica(loser, winner, 1 - replica_index) == is_loser_expected
     assert outranks_replica(winner, loser, replica_index) != is_loser_expected
 

@@ -60,11 +60,14 @@ def outranks_replica(own: ReplicaState, other: ReplicaState, replica_index: int)
     With equal chains, one that continued without the other can have the open step's final plan.
     If neither did, either may lead, so a handover needs no votes. One that lacks a required record
     has opened no session since its election, and the other's pending record may be the only copy.
+    So it may if one has not been linked since its start, because that can follow a restore.
     """
 
     def get_rank(state: ReplicaState, partner: ReplicaState, index: int) -> tuple[int, ...]:
-        has_required_record = state.chain.has_pending_record and partner.lacks_required_record
-        chain_rank = state.chain.rewind_count, state.chain.record_count, has_required_record
+        may_be_restored = not (partner.was_linked or partner.chain.has_pending_record)
+        may_lack_record = partner.lacks_required_record or may_be_restored
+        has_only_copy = state.chain.has_pending_record and may_lack_record
+        chain_rank = state.chain.rewind_count, state.chain.record_count, has_only_copy
         flags = state.is_alone, state.is_candidate, state.was_elected, not state.is_handing_over
         return *chain_rank, *flags, state.is_active, -index
 
