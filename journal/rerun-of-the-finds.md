@@ -45,3 +45,19 @@ Each adapted copy passed.
 | `inputs/skipped_bank_directory`, of 6bd944d | Two banks have the same file, which is now refused | Distinct rows |
 
 `leads/continued_schedule_differs` passes because the documents now state the condition on the schedule. The two digests still differ.
+
+## Before the release
+
+The finds of 6bd944d ran again on 99768bc7, and those of 0c1e8b0 on e119cb20, at a load of up to 110 on 32 cores. No fixed bug was back.
+
+| Finds | Scripts | Passed at once | Passed in a second run | Outdated, and the adapted copy passed | Open |
+|---|---|---|---|---|---|
+| 0c1e8b0 | 160 | 153 | | 6 | `inputs/categories_merge_and_split` |
+| 6bd944d | 104 | 96 | 4 | 3 | `arithmetic/refusal_names_wrong_layer` |
+
+- Two of the second runs needed GCC 9 or Python 3.14.
+- `recovery/local_copies_older_model` and `storage/validation_replay_time` first timed out before their triggers, while waiting for a restart and for step 1,200. The load is the probable cause, which was not shown.
+- `access/sparse_verification_has_no_snapshot` now passes unchanged.
+- `user/local_agents_ignore_new_data_directory` is newly outdated, because a second private run on one dataset [waits for approval](bugs/runs-with-different-seeds-subtract.md). Its copy approves that run.
+
+On 1b39f925, `make demo` passed in a fresh clone, and `duotrain demo` from a wheel and from a git URL, each in a new environment.
