@@ -1,9 +1,11 @@
 # The last independent check of 0.4.0
 
 A tester who wrote none of the code recorded histories of real processes on the source of e119cb20. Each seed ran once.
+Another did so on 1b39f925, which has [one more fix](#the-last-fix). The other sections describe e119cb20.
 
-**Result.** No wrong answer, leak or reused randomness. One history [lost one step more than necessary](#failed-checks) in a rewind, which was [a new bug](bugs/restored-winner-discards-pending-record.md).
-An aimed run also reproduced the open bug [of a takeover and a restored helper](bugs/takeover-replaces-helpers-last-step.md).
+**Result.** No wrong answer, leak or reused randomness on either commit. On e119cb20, one history [lost one step more than necessary](#failed-checks) in a rewind, which was [a new bug](bugs/restored-winner-discards-pending-record.md).
+1b39f925 fixes it, and no history of that commit failed a check. With that fix, [a returning coordinator can miss a halt](bugs/halted-winner-refuses-link.md), which is open and loses nothing.
+An aimed run before e119cb20 also reproduced the bug [of a takeover and a restored helper](bugs/takeover-replaces-helpers-last-step.md), which is open in both commits.
 
 ## Method
 
@@ -45,11 +47,27 @@ They compare status, logs, models and metrics with the final chain and with `duo
 
 The fix of [the required record](bugs/required-record-replaced-in-link.md) kept every record in three aimed runs before e119cb20 and three on it.
 
+## The last fix
+
+These runs used the source of 1b39f925 and the same method. Each seed ran once.
+
+| | |
+|---|---|
+| Histories | 50, all with standbys, with 10,185 steps and 3 or 4 banks. 23 use `defer`, 38 have spare replicas, and 17 are private jobs. None failed a check |
+| Faults | 531 drawn. They caused 145 power losses and 2 rollbacks of the servers |
+| Models | All 267 comparisons with the reference's model passed |
+| Servers' input | 1.8 million payloads with 3.3 billion words |
+| Scenarios, with seed 59 | `rewinds` (800 steps, 2 rewinds) and `private-lost-disks` (1,000 steps) passed all 27 checks. A seed does not fix the timing, so the aimed run of the restore was repeated too, and kept the record |
+| A stale coordinator with a pending record | It returned 85 times to a restarted winner, after a kill or a pause at either server, and took the lead 61 times. No bank's head was lost, all 100 stored final plans were committed, and none stalled |
+| A failed check, injected at that winner | It halted the run in both runs, and again after a restart. **One run failed:** the stale coordinator returned during the halt and [did not exit](bugs/halted-winner-refuses-link.md) |
+
+The edited test of the ranks is as strict as before. It missed a mutant that ignores the winner's own pending record, which `test_restarted_winner_leads_if_both_have_a_pending_record` now detects.
+
 ## Not covered
 
 - Timing: the machine's load was two to four times its core count. Only a stall of 50 s failed a run.
 - Deviating or colluding servers (P7), except that each attempt had one content and matched its record.
 - What a party can infer from permitted values, message sizes, and server files that were replaced during the run.
-- Deferred plans after a power loss: no history of e119cb20 reached that check. One earlier history did, and passed.
+- Deferred plans after a power loss: no history of either commit reached that check. One earlier history did, and passed.
 - Failed range checks, long backfills, warm starts, PyTorch modules, agents, upgrades, more than 20 banks, and the distance from float64.
 - Real disks and separate machines. The reference shares code with the nodes.

@@ -2,6 +2,8 @@
 
 import pytest
 
+from duotrain.runtime.failed_checks import FAILED_CHECK_FILE_NAME
+from simulation.disk_image import CORRUPT_CONTENT
 from simulation.scenario import SERVER_NAMES
 from simulation.standby_runs import start_run
 from simulation.test_elections import restore_helper_after_takeover, wait_for_vote_request
@@ -49,3 +51,22 @@ def test_takeover_keeps_the_last_step_that_a_restored_helper_has_reported():
         run.run_for(1)
         end_fault()
         run.check_models()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a halted coordinator never follows")
+def test_returning_coordinator_with_a_pending_record_exits_with_the_halted_winner():
+    with start_run() as run:
+        begin_training(run)
+        errors, points = run.record_exits(), []
+        run.world.on_point = lambda process, point_name: points.append(point_name)
+        run.wait_until(lambda: "send ChainCommit" in points)
+        run.cut_links(["orchestrator"], ["helper"])
+        run.lose_node("orchestrator")
+        run.lose_node("orchestrator.1", "kill")
+        # A corrupt file counts as a failure.
+        run.nodes["orchestrator.1"].image.write_file(FAILED_CHECK_FILE_NAME, CORRUPT_CONTENT)
+        run.restart_node("orchestrator.1")
+        if not run.run_for(20, lambda: "bank-000.0" in errors) or "orchestrator.1" in errors:
+            pytest.fail("orchestrator.1 is not halted and running")
+        run.restart_node("orchestrator")
+        assert run.run_for(20, lambda: "orchestrator" in errors)

@@ -81,6 +81,16 @@ def test_loser_leads_only_with_a_pending_record_that_the_winner_must_copy(
     assert outranks_replica(winner, loser, replica_index) != is_loser_expected
 
 
+@pytest.mark.parametrize("replica_index", [0, 1])
+def test_restarted_winner_leads_if_both_have_a_pending_record(replica_index):
+    votes, position = [Vote(3, replica_index)], ChainPosition(0, 6, b"", b"", True)
+    winner = count_votes(replica_index, votes, StoredTerm(3)).create_state(position)
+    loser = count_votes(1 - replica_index, votes, StoredTerm(3)).create_state(position)
+    loser = replace(loser, was_linked=True)
+    assert outranks_replica(winner, loser, replica_index)
+    assert not outranks_replica(loser, winner, 1 - replica_index)
+
+
 def test_winner_keeps_its_stored_required_record_count_if_the_banks_lose_their_votes():
     term = StoredTerm(3, was_elected=True, required_record_count=7)
     machine = count_votes(0, [Vote(3, 0), Vote(3, 0)], term)
