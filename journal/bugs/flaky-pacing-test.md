@@ -6,6 +6,6 @@
 
 **Symptom.** `test_share_of_a_burst_is_paced_by_the_kernel_until_the_next_bulk_message` saw the first message's pacing rate after it had sent a second message.
 
-**Cause.** The rate ends when the next bulk message is written. If the first arrives early, the link is still reserved for it, and the scheduler queues the second.
+**Cause.** A bulk message ends the pacing only if the sender counts no unsent bytes, and the test did not wait for that.
 
-**Fix.** The test receives the second message before it checks the rate.
+**Fix.** The test waits for that count to reach 0. Receiving the second message first was a wrong guess: 2 of 15 runs still failed.

@@ -53,9 +53,8 @@ async def test_share_of_a_burst_is_paced_by_the_kernel_until_the_next_bulk_messa
     assert client.bytes_sent > WORDS.nbytes
     assert link.get_free_time() >= start_time + WORDS.nbytes / rate
     assert np.array_equal((await server.receive())[1], WORDS)
+    await wait_until(lambda: not client.stream.sender.count_unsent_bytes())
     client.send_bulk(Tensor(2), WORDS, priority=2)
-    # The scheduler queues this message while the link is reserved for the first.
-    assert (await server.receive())[0] == Tensor(2)
     assert client.stream.max_rate is None
 
 
